@@ -9,15 +9,11 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 
 | Bug | Test | Result |
 |---|---|---|
-| [Honest trials fill a thin link](trials-under-attack.md): generated network 20655 | `GeneratedNetworkTest.healsWhileManyServersRequestTheSameGap` | No heal in 90 s, for 60. The test keeps one of the 35 rooms, which is as late and takes 78 CPU-seconds in place of 146 |
-| Request floods fill a thin link: 20605 | `GeneratedNetworkTest.healsDespiteRequestFloodsOnAThinLink` | No heal in 90 s, but 22 s at 25194c8. There, three of the seeds 20605 to 20610 of this one network take 72 s or over 90, so the test runs 16 seeds |
 | Bytes and live messages in a heal; the test that fec449e withdrew | `GeneratedNetworkTest.smallNetworksHealWithinTheirTargetsAndGuards` | Network 109: 1.66 times the permitted bytes, and a delivery p99 of 5.6 s, for 2 |
-| Forks over 256 kbit/s, without the pinned seeds | `ForksOverSlowLinkTest.forksReachAServerWhoseOnlyNeighborIsHostileOnEverySeed` | Stops at seed 2 of 96, with 9,459 of 10,376 events after 60 s |
-| A trickling source beside 0.5 Mbit/s | `TrickleOverSlowLinkTest` | No heal in 60 s of a gap of 25 s. With a gap of 19 s: 32 to 43 s at four ranks, 58 s and over 60 s at the others |
-| [16 kbit/s](slow-links.md) | `NarrowbandTest` | 242 s, for 130. At 04a82c0, seeds 1 to 3 took over 300, 261 and 166 s |
+| [A trickling source beside 0.5 Mbit/s](bug-trickle-delays-heal-on-thin-link.md) | `TrickleOverSlowLinkTest` | No heal in 60 s of a gap of 25 s. With a gap of 19 s: 32 to 43 s at four ranks, 58 s and over 60 s at the others |
+| [16 kbit/s](bug-narrowband-heal-misses-bound.md) | `NarrowbandTest` | 242 s, for 130. At 04a82c0, seeds 1 to 3 took over 300, 261 and 166 s |
 | [Delivery within a side just after a cut](tree-repair.md) | `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACut` | 3.7 to 4.7 s on 8 seeds, for 2.9 |
 | Joins on a congested link | `LateDeliveryTest.joinsOverACongestedLinkGetAResponseWithinAMinute` | 19 of 79 have no response after 60 s. The last comes after 113 s, and 27 fail. Random seeds 1911 and 70984 also leave a join without a response; the test runs them last. That they have the same cause is not confirmed |
-| Large gaps from many peers restart streams | `LateDeliveryTest.largeGapsFromManyPeersCrossTheLinkOnce` | 40 peers send 2.7 copies. With 12 peers, or if imports cost no time, 1.06 copies |
 
 ## Cost of hostile input
 

@@ -66,7 +66,9 @@ final class BridgeFinder {
         }
         if (bridge != null) {
             // On a full link the tree's own handshakes are paced, and a bridge would only delay them.
-            boolean optional = !bridge.isSoleContact() && (isPresent(bridge) || planner.isLinkFull(bridge));
+            // A relay's route to a member that the cut has taken is stale, and an urgent dial would seek other relays.
+            boolean relayed = bridge.isOverWan() && bridge.getAddresses().isEmpty();
+            boolean optional = !bridge.isSoleContact() && (relayed || isPresent(bridge) || planner.isLinkFull(bridge));
             planner.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
         }
         return Math.min(nextMillis, now + RENEWAL_MILLIS);

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
@@ -192,7 +194,9 @@ final class ParentSelector {
         if (demotions.isDemoted(current, now)) {
             return now - replica.getLastBulkMillis() > current.getPeriodMillis();
         }
-        boolean idle = !replica.isReceiving()
+        // An exchange would discard the packs that are on their way to the present parent.
+        boolean idle = !requireNonNull(current.getConnection()).isChunking()
+                && !replica.isReceiving()
                 && !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
                 && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;

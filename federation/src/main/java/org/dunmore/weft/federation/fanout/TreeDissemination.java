@@ -138,6 +138,12 @@ public final class TreeDissemination implements Dissemination {
     }
 
     @Override
+    public long getAbsenceStartMillis(Peer peer) {
+        PresenceMap.Absence absence = presence.getAbsences().get(peer);
+        return absence == null ? Scheduler.DISTANT_PAST : absence.sinceMillis();
+    }
+
+    @Override
     public int getSiteRank() {
         return replica.isJoined() ? topology.getSiteRank() : 0;
     }

@@ -31,6 +31,9 @@ public final class FetchScheduler {
     /** With a longer period, the round trip is short or the queue long, and slow start does not limit a trial. */
     private static final long MAX_FAILOVER_PERIOD_ROUND_TRIPS = 10;
 
+    /** The least turn while a slow link is reported. A pack of 4,096 events takes this long at 200 kbit/s. */
+    private static final long SLOW_LINK_TURN_MILLIS = 10_000;
+
     private static final int SLOW_START_PERIODS = 2;
     private static final int SATURATED_WAIT_FACTOR = 4;
     /** A report of a gap crosses a site's tree within this time. */
@@ -53,8 +56,13 @@ public final class FetchScheduler {
         ON_PROBATION
     }
 
-    /** A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}. */
-    public record Candidate(FetchSource source, Relation relation, int siteRank, long missingSinceMillis) {}
+    /**
+     * A peer without a stream, whose events have been missing since it announced them at {@code missingSinceMillis}.
+     *
+     * @param absenceStartMillis when the peer left the room's tree, or the distant past if it is present
+     */
+    public record Candidate(
+            FetchSource source, Relation relation, int siteRank, long missingSinceMillis, long absenceStartMillis) {}
 
     /**
      * The state of the room.
@@ -80,6 +88,7 @@ public final class FetchScheduler {
     private final Backoff slowTrials = new Backoff(SATURATED_WAIT_FACTOR * MAX_WAIT_MILLIS, 16 * MAX_WAIT_MILLIS);
     private final List<FetchSource> trials = new ArrayList<>();
     private long lastReportMillis = Scheduler.DISTANT_PAST;
+    private long lastSlowReportMillis = Scheduler.DISTANT_PAST;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
     /** When the present series of reports began. A liar's series is older than the gap, and so delays no trial. */
     private long firstReportMillis = Scheduler.DISTANT_PAST;
@@ -99,8 +108,9 @@ public final class FetchScheduler {
         lastGapPackMillis = now;
     }
 
-    /** Records that a stream or a tree neighbor claims that a large gap is on its way. */
-    public void recordGapReport(long now) {
+    /** Records that a stream or a tree neighbor claims that a large gap is on its way, perhaps over a {@code slowLink}. */
+    public void recordGapReport(boolean slowLink, long now) {
+        lastSlowReportMillis = slowLink ? now : lastSlowReportMillis;
         firstReportMillis = now - lastReportMillis < MAX_WAIT_MILLIS ? firstReportMillis : now;
         lastReportMillis = now;
     }
@@ -186,7 +196,9 @@ public final class FetchScheduler {
         Peer peer = candidate.source.getPeer();
         long periodMillis = peer.getPeriodMillis();
         boolean lastResort = candidate.relation.compareTo(Relation.CONNECTED) >= 0;
+        boolean slowLink = hasSlowLink(peer, now);
         if (room.sourceOverdue
+                && !slowLink
                 && candidate.relation != Relation.ON_PROBATION
                 && target != null
                 && periodMillis <= MAX_FAILOVER_PERIOD_ROUND_TRIPS * peer.getMinRoundTripMillis()
@@ -194,7 +206,13 @@ public final class FetchScheduler {
             // Slow start keeps the trial cheap until the source responds or times out.
             return true;
         }
-        if (!lastResort && peer.isSoleContact() && (!room.gapReported || candidate.source.getLossCount() == 0)) {
+        // If the tree still reached the peer when the reported gap began, that gap probably has the peer's events.
+        boolean coveredByReport =
+                slowLink && candidate.absenceStartMillis > firstReportMillis && room.siteRank > MAX_BRIDGE_RANK;
+        if (!lastResort
+                && !coveredByReport
+                && peer.isSoleContact()
+                && (!room.gapReported || candidate.source.getLossCount() == 0)) {
             return true;
         }
         long storedMillis =
@@ -202,28 +220,46 @@ public final class FetchScheduler {
         long progressMillis = candidate.relation == Relation.OFFER
                 ? storedMillis
                 : Math.max(storedMillis, Math.max(candidate.missingSinceMillis, room.lastBusyMillis));
+        int rank = getRank(candidate, room);
+        if (slowLink && now - progressMillis < getSlowLinkWaitMillis(coveredByReport ? room.siteRank : rank)) {
+            return false;
+        }
         long firstTurnMillis =
                 progressMillis + (lastResort ? 3 : 1) * periodMillis + (room.relaysBusy ? RELAY_PAUSE_MILLIS : 0);
-        int rank = getRank(candidate, room);
         double rankLog = StrictMath.log1p(rank) / StrictMath.log(2);
         if (target == null && !((lastResort || rank > MAX_BRIDGE_RANK) && now - lastReportMillis < MAX_WAIT_MILLIS)) {
             // Nobody reports a small gap, so the servers of a site take turns. Twice as many start in each.
             return now >= firstTurnMillis + (rankLog + (room.gapReported ? 1 : 0)) * periodMillis;
         }
         firstTurnMillis += peer.isOverWan() ? 0 : RELAY_PAUSE_MILLIS;
+        boolean saturated = peer.isShared() && peer.isPathSaturated();
         if (!room.gapReported
-                && now >= Math.max(firstTurnMillis, lastReportMillis) + 2 * rankLog * REPORT_DELAY_MILLIS) {
+                && now
+                        >= Math.max(firstTurnMillis, lastReportMillis)
+                                + rankLog * (saturated ? periodMillis : 2 * REPORT_DELAY_MILLIS)) {
             // The first server of the site to subscribe reports the gap to the others.
             return true;
         }
         // A relay passes on only whole packs, and one pack can fill a slow link for long.
-        long turnMillis = peer.isShared() && peer.isPathSaturated()
+        long turnMillis = saturated
                 ? Math.max(SATURATED_WAIT_FACTOR * periodMillis, 2 * gapPackIntervalMillis)
                 : Math.clamp(2 * gapPackIntervalMillis, periodMillis, SATURATED_WAIT_FACTOR * periodMillis);
         // One more server starts in each turn, since each further stream delays the first pack of all others.
         return now >= firstTurnMillis + turnMillis * ((lastResort ? 3 : 1) + rankLog)
                 && now - Math.max(firstReportMillis, storedMillis)
-                        >= Math.min(rank * turnMillis, MAX_WAIT_MILLIS / 2 + rank * REPORT_DELAY_MILLIS);
+                        >= Math.min(
+                                rank * turnMillis,
+                                MAX_WAIT_MILLIS / 2 + rank * (saturated ? periodMillis : REPORT_DELAY_MILLIS));
+    }
+
+    /** The report may be false, so beyond rank 2 the wait grows only by the time that another report takes. */
+    private static long getSlowLinkWaitMillis(int rank) {
+        return Math.min(
+                (1L + rank) * SLOW_LINK_TURN_MILLIS, 3 * SLOW_LINK_TURN_MILLIS + 2L * rank * REPORT_DELAY_MILLIS);
+    }
+
+    private boolean hasSlowLink(Peer peer, long now) {
+        return peer.isShared() && now - lastSlowReportMillis < SLOW_LINK_TURN_MILLIS;
     }
 
     private boolean isUnusedLinkWorthTrying(Candidate candidate, FetchTarget target, RoomState room, long now) {
@@ -254,6 +290,9 @@ public final class FetchScheduler {
         }
         long watchMillis =
                 (SLOW_START_PERIODS + turn * turn) * periodMillis + (peer.isOverWan() ? 0 : RELAY_PAUSE_MILLIS);
+        if (turn > 1 && hasSlowLink(peer, now)) {
+            watchMillis = Math.max(watchMillis, getSlowLinkWaitMillis(1));
+        }
         return missingMillis >= turn * turn * MAX_WAIT_MILLIS
                 || (target != null
                         && turn <= 2

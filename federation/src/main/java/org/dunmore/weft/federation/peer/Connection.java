@@ -42,7 +42,7 @@ public final class Connection {
     private static final int BUSY_MARGIN_MILLIS = 2000;
 
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
-    private static final int MAX_QUEUED_BYTES = 1 << 20;
+    public static final int MAX_QUEUED_BYTES = 1 << 20;
 
     /** What the heap spends on a queued message beyond its frame. */
     private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 128;
@@ -216,6 +216,11 @@ public final class Connection {
                 && scheduler.getNow() - liveness.getLastPingMillis() >= peer.getPeriodMillis()) {
             sendMessage(new Ping());
         }
+    }
+
+    /** Returns how many servers of this site compete for the link to the peer, or 1 unless that link is full. */
+    public int countCompetingServers() {
+        return peer.isShared() && peer.isPathSaturated() ? owner.getOwnSiteSize() : 1;
     }
 
     /** Returns the bytes that the socket took in about the last second. */

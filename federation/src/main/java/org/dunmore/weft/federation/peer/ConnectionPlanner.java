@@ -119,6 +119,12 @@ public final class ConnectionPlanner {
         return peer.isOverWan() && uplink.isSlowLinkFull(peer, scheduler.getNow());
     }
 
+    /** Returns whether an urgent request for {@code peer} is open. */
+    public boolean hasUrgentRequest(Peer peer) {
+        DialPriority priority = getNeed(peer).findPriority(scheduler.getNow());
+        return priority != null && priority.isUrgent();
+    }
+
     Dialer getDialer() {
         return dialer;
     }

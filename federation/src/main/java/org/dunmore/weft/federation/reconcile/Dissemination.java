@@ -23,6 +23,9 @@ public interface Dissemination {
     /** Returns whether no presence report lists the member {@code peer}, so that the tree does not deliver to it. */
     boolean isAbsent(Peer peer);
 
+    /** Returns when {@code peer} left the tree, or the distant past if it is present. */
+    long getAbsenceStartMillis(Peer peer);
+
     /** Returns how many reachable members of this server's site rank above it. */
     int getSiteRank();
 

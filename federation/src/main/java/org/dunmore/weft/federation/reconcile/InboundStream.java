@@ -29,6 +29,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private static final long MAX_SILENCE_MILLIS = 4000;
 
+    /** A source sizes its packs to take less than this, unless it cannot divide them. */
+    private static final long SLOW_PACK_MILLIS = 2000;
+
     /**
      * About three usual packs. A larger window would fill the connection's buffers ahead of other rooms' events, and be
      * lost when another source overtakes the stream.
@@ -72,6 +75,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         final @Nullable Status status;
         HashJobs.@Nullable Job job;
         boolean credited;
+        int queueWeight;
 
         Item(byte[] bytes, int eventCount, @Nullable Status status) {
             this.bytes = bytes;
@@ -98,6 +102,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private byte @Nullable [] resumedPrefix;
     private @Nullable ByteWriter partialPack;
     private int partialPackLength;
+    private long packStartMillis;
+    private boolean lastPackSlow;
     private @Nullable PackImport currentImport;
     private int backlogCount;
     private boolean largeGap;
@@ -196,6 +202,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         pack.writeBytes(chunk.bytes());
         addBufferedBytes(chunk.bytes().length);
         if (end == partialPackLength) {
+            lastPackSlow = lastChunkMillis - packStartMillis > SLOW_PACK_MILLIS;
             endPartialPack();
             byte[] bytes = pack.getBuffer().length == end ? pack.getBuffer() : pack.toByteArray();
             enqueueItem(new Item(bytes, PackCodec.readEventCount(bytes), null));
@@ -279,6 +286,17 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     /** Returns whether the peer claims that a large gap is on its way through this stream. */
     boolean reportsGap() {
         return link.isCredible() && (isReceivingGap() || (link.getReportedLength() > 0 && link.isTreeEdge()));
+    }
+
+    /** Returns whether the reported gap crosses a link between sites, here or at the peer, at seconds for a pack. */
+    boolean reportsSlowLink() {
+        if (!reportsGap()) {
+            return false;
+        }
+        if (link.getPeer().isShared() && isReceivingGap()) {
+            return lastPackSlow || (partialPack != null && local.getNow() - packStartMillis > SLOW_PACK_MILLIS);
+        }
+        return link.isTreeEdge() && link.reportsSlowLink();
     }
 
     /** Returns how many events are on their way through this stream, as the peer claims. */
@@ -479,6 +497,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         }
         resumedPrefix = null;
         partialPack = pack;
+        packStartMillis = local.getNow();
         partialPackLength = chunk.packLength();
         return pack;
     }
@@ -495,7 +514,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         items.add(item);
         queuedEventCount += item.eventCount;
         addBufferedBytes(item.bytes.length);
-        connection.addQueuedBytes(item.bytes.length);
+        item.queueWeight = buffers.getQueueWeight(item.bytes.length);
+        connection.addQueuedBytes(item.queueWeight);
         startHashJobs();
         connection.scheduleInbound(this);
     }
@@ -506,9 +526,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             item.job.discardResult();
         }
         queuedEventCount -= item.eventCount;
-        int length = item.bytes.length;
-        addBufferedBytes(-length);
-        connection.addQueuedBytes(-length);
+        addBufferedBytes(-item.bytes.length);
+        connection.addQueuedBytes(-item.queueWeight);
     }
 
     private void addBufferedBytes(int bytes) {

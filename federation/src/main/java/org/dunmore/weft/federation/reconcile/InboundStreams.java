@@ -125,6 +125,11 @@ final class InboundStreams {
         return false;
     }
 
+    /** Returns whether a link other than {@code excludedLink} claims that the packs of its gap cross a slow link. */
+    boolean isSlowLinkReported(@Nullable LinkState excludedLink) {
+        return streams.stream().anyMatch(stream -> !stream.link.equals(excludedLink) && stream.reportsSlowLink());
+    }
+
     /** Returns whether a stream has not yet caught up. */
     boolean isReceiving() {
         return streams.stream().anyMatch(stream -> !stream.isCaughtUp());

@@ -53,6 +53,7 @@ final class LinkAdvertiser {
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
     private int sentExpectedLength;
+    private boolean sentSlowLink;
     private long lastDuplicateReportMillis = Scheduler.DISTANT_PAST;
     private long lastBacklogMillis = Scheduler.DISTANT_PAST;
     /** The log's length at the last announcement on any connection, and by how much it had then grown. */
@@ -132,16 +133,19 @@ final class LinkAdvertiser {
     private long reportBacklog(Connection connection, long now) {
         boolean expectsGap = link.isEager() && link.isMember() && inboundStreams.isGapReported(link);
         int expectedLength = expectsGap ? local.room().getLength() + inboundStreams.getPendingEventCount(link) : 0;
-        if (expectedLength == sentExpectedLength) {
+        boolean slowLink = expectsGap && inboundStreams.isSlowLinkReported(link);
+        if (expectedLength == sentExpectedLength && slowLink == sentSlowLink) {
             return Scheduler.NEVER;
         }
         long dueMillis = lastBacklogMillis + 2 * peer.getPeriodMillis();
         if (now < dueMillis
                 && expectedLength - sentExpectedLength < GapSize.LARGE_BYTES / GapSize.TYPICAL_EVENT_BYTES
-                && sentExpectedLength > 0) {
+                && sentExpectedLength > 0
+                && (sentSlowLink || !slowLink)) {
             return dueMillis;
         }
-        connection.sendMessage(new Backlog(roomId, expectedLength));
+        connection.sendMessage(new Backlog(roomId, expectedLength, slowLink));
+        sentSlowLink = slowLink;
         sentExpectedLength = expectedLength;
         lastBacklogMillis = now;
         return Scheduler.NEVER;
@@ -295,6 +299,7 @@ final class LinkAdvertiser {
         sentMode = LinkMode.NONE;
         sentPresence = Set.of();
         sentExpectedLength = 0;
+        sentSlowLink = false;
         announcedGrowth = 0;
         repeatAnnouncement();
         lastAnnounceMillis = Scheduler.DISTANT_PAST;

@@ -26,6 +26,9 @@ final class LinkSender {
     private @Nullable OutboundStream outbound;
     private @Nullable PeerHoldings peerHoldings;
 
+    /** When the last stream could have sent its next pack. A new subscription does not shorten that delay. */
+    private long formerStartMillis = Scheduler.DISTANT_PAST;
+
     LinkSender(LocalRoom local, OutboundStreams streams, SiteMap sites, RemovalNotice removalNotice) {
         this.local = local;
         this.streams = streams;
@@ -82,6 +85,7 @@ final class LinkSender {
                     source.getPeer().isShared() ? sites.getOwnSiteSize() : 1,
                     followsCut,
                     local.getNow());
+            startMillis = Math.max(startMillis, formerStartMillis);
             if (startMillis > local.getNow()) {
                 source.sendMessage(
                         new Busy(subscribe.streamId(), Math.clamp(startMillis - local.getNow(), 0, Integer.MAX_VALUE)));
@@ -95,6 +99,7 @@ final class LinkSender {
 
     void closeOutbound() {
         if (outbound != null) {
+            formerStartMillis = outbound.getStartMillis();
             streams.closeStream(outbound);
             outbound = null;
             peerHoldings = null;

@@ -33,6 +33,7 @@ public final class LinkState {
     private LinkMode peerMode = LinkMode.NONE;
     private Set<Integer> receivedPresence = Set.of();
     private int reportedLength;
+    private boolean reportedSlowLink;
     private List<String> referrals = List.of();
 
     private long receivedByteCount;
@@ -138,8 +139,14 @@ public final class LinkState {
         return reportedLength;
     }
 
-    void setReportedLength(int length) {
-        reportedLength = length;
+    /** Returns whether the peer reports a backlog that crosses a slow link. */
+    boolean reportsSlowLink() {
+        return reportedLength > 0 && reportedSlowLink;
+    }
+
+    void recordBacklog(int expectedLength, boolean slowLink) {
+        reportedLength = expectedLength;
+        reportedSlowLink = slowLink;
     }
 
     /** Returns the servers that the peer named in its last stream status. */

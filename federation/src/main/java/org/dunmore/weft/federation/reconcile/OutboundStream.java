@@ -430,7 +430,8 @@ final class OutboundStream implements Connection.StreamWorker {
             pendingPack = null;
             connection.finishChunking(this);
             if (bytes.length >= PackSizes.MIN_GAP_PACK_BYTES && isRedundantCopy()) {
-                startMillis = local.getNow() + ServingGuard.getLongestDelayMillis(bytes.length);
+                startMillis = local.getNow()
+                        + ServingGuard.getLongestDelayMillis(bytes.length) * connection.countCompetingServers();
                 local.context().scheduler().scheduleAction(startMillis, this::scheduleWork);
             }
         }

@@ -26,6 +26,9 @@ final class RoomFetcher implements Subscription.Listener {
     private static final int IDLE_STREAM_PERIODS = 5;
     private static final long MAX_SOURCE_SILENCE_MILLIS = 3 * UpdateTimer.BUSY_INTERVAL_MILLIS;
 
+    /** Bounds the delay that hostile members cause by taking turns as the parent. */
+    private static final long MAX_PARENT_DELAY_MILLIS = 10_000;
+
     private final FetchScheduler scheduler;
     private final Dissemination tree;
     private final LocalRoom local;
@@ -35,6 +38,8 @@ final class RoomFetcher implements Subscription.Listener {
     private final InboundStreams streams;
     private final Map<Peer, RoomLink> linksByPeer;
     private @Nullable Peer lastGapSource;
+    private @Nullable Peer lastParent;
+    private long parentSinceMillis;
 
     RoomFetcher(
             FetchScheduler scheduler,
@@ -55,8 +60,9 @@ final class RoomFetcher implements Subscription.Listener {
     boolean updateFetches(
             Collection<RoomLink> links, long lastStallMillis, long lastBusyMillis, boolean gapReported, long now) {
         if (gapReported) {
-            scheduler.recordGapReport(now);
+            scheduler.recordGapReport(streams.isSlowLinkReported(null), now);
         }
+        updateParent(links, now);
         List<Candidate> candidates = new ArrayList<>();
         boolean anyMissing = false;
         for (RoomLink link : links) {
@@ -83,7 +89,8 @@ final class RoomFetcher implements Subscription.Listener {
                         subscription.source,
                         getRelation(link),
                         tree.getRankInSite(link.getPeer()),
-                        missingSinceMillis));
+                        getWaitStartMillis(link.getPeer(), missingSinceMillis),
+                        tree.getAbsenceStartMillis(link.getPeer())));
             }
         }
         if (!candidates.isEmpty()) {
@@ -204,6 +211,25 @@ final class RoomFetcher implements Subscription.Listener {
                 || (relation == Relation.BRIDGE && link.getPeer().isSoleContact());
         long lookupDelayMillis = onlySource ? 0 : link.getPeer().getPeriodMillis();
         return link.getState().announcedTips.getMissingSinceMillis(now, lookupDelayMillis, connection);
+    }
+
+    private void updateParent(Collection<RoomLink> links, long now) {
+        for (RoomLink link : links) {
+            if (link.getState().getOwnMode() == LinkMode.EAGER
+                    && !link.getPeer().equals(lastParent)) {
+                lastParent = link.getPeer();
+                parentSinceMillis = now;
+            }
+        }
+    }
+
+    /** A new parent at the site of {@code peer} is about to send the missing events over the same link, so the wait restarts. */
+    private long getWaitStartMillis(Peer peer, long missingSinceMillis) {
+        boolean sharesLink =
+                lastParent != null && peer.isShared() && lastParent.getSite().equals(peer.getSite());
+        return sharesLink
+                ? Math.clamp(parentSinceMillis, missingSinceMillis, missingSinceMillis + MAX_PARENT_DELAY_MILLIS)
+                : missingSinceMillis;
     }
 
     private Relation getRelation(RoomLink link) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.OfferLimit;
 import org.dunmore.weft.federation.admission.RequestLimit;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
@@ -47,12 +48,18 @@ public final class RoomLink {
     private final LinkAdvertiser advertiser;
     private final Subscription subscription;
     private final RequestLimit requests = new RequestLimit();
+    private final OfferLimit offers = new OfferLimit();
     private final SilenceProbe silenceProbe = new SilenceProbe();
 
     private final TokenBucket exemptLinks = new TokenBucket(EXEMPT_LINKS_PER_SECOND, EXEMPT_LINK_BURST);
 
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
     private boolean allowanceDue = true;
+
+    /** Heads are up to 1,000 times as large as their request, so over a WAN the requests of one period share an answer. */
+    private long nextHeadsMillis = Scheduler.DISTANT_PAST;
+
+    private boolean headsRequested;
 
     RoomLink(
             LocalRoom local,
@@ -112,6 +119,7 @@ public final class RoomLink {
         closeStreams();
         state.resetConnection();
         allowanceDue = true;
+        headsRequested = false;
         pausedUntilMillis = Scheduler.DISTANT_PAST;
         sender.removalNotice.clear();
         advertiser.reset();
@@ -121,6 +129,7 @@ public final class RoomLink {
     /** Returns whether the link has nothing to do but its rare announcements, like most links of a large room. */
     boolean isPassive() {
         return state.getMode() == LinkMode.NONE
+                && !headsRequested
                 && !sender.isOpen()
                 && subscription.isIdle()
                 && state.announcedTips.isEmpty()
@@ -139,8 +148,12 @@ public final class RoomLink {
                     + (long) LINK_COST_PER_ORIGIN
                             * local.room().getChains().getOrigins().size());
         }
+        if (headsRequested && now >= nextHeadsMillis) {
+            connection.chargeOverhead(sendHeads(connection), "requests");
+        }
+        long headsDueMillis = headsRequested ? nextHeadsMillis : Scheduler.NEVER;
         if (now < pausedUntilMillis && subscription.isIdle()) {
-            return pausedUntilMillis;
+            return Math.min(pausedUntilMillis, headsDueMillis);
         }
         advertiser.sendRequests(connection, state.getOwnMode());
         if (state.getMode() != LinkMode.NONE || subscription.getInbound() != null) {
@@ -152,7 +165,17 @@ public final class RoomLink {
         if (state.getOwnMode() == LinkMode.EAGER && !subscription.reportsGap()) {
             nextMillis = Math.min(nextMillis, silenceProbe.updateProbe(connection, now));
         }
-        return Math.min(nextMillis, sender.getDelayedStartMillis(now));
+        return Math.min(Math.min(nextMillis, headsDueMillis), sender.getDelayedStartMillis(now));
+    }
+
+    /** Answers all requests for heads so far, and returns the cost. */
+    private long sendHeads(Connection connection) {
+        List<Head> heads = state.isMember() ? HeadsBuilder.buildHeads(local.room(), Set.of()) : List.of();
+        connection.sendMessage(
+                new Heads(roomId, heads, state.isMember() && local.room().hasRecoveredOwnEvents()));
+        headsRequested = false;
+        nextHeadsMillis = local.getNow() + (peer.isOverWan() ? peer.getPeriodMillis() : 0);
+        return HeadsBuilder.estimateCost(local.room(), heads);
     }
 
     private void recordTips(Connection source, Announce announce) {
@@ -196,14 +219,22 @@ public final class RoomLink {
                     return MESSAGE_COST;
                 }
             }
-            case Offer offer -> state.announcedTips.addOffer(offer.eventId(), local.getNow());
+            case Offer offer -> {
+                if (peer.isOverWan()
+                        && local.storageAvailable().getAsBoolean()
+                        && !offers.admitOffer(room, offer.eventId(), local.getNow())) {
+                    source.rejectPeer("offered too many events of room " + roomId + " that did not arrive");
+                    return MESSAGE_COST;
+                }
+                state.announcedTips.addOffer(offer.eventId(), local.getNow());
+            }
             case Presence presence -> {
                 state.recordPresence(presence.memberHashes());
                 timer.wakeSoon();
                 return state.getPresence().size() / 8;
             }
             case Backlog backlog -> {
-                state.setReportedLength(backlog.expectedLength());
+                state.recordBacklog(backlog.expectedLength(), backlog.slowLink());
                 timer.wakeNow();
             }
             case Subscribe subscribe -> {
@@ -215,10 +246,10 @@ public final class RoomLink {
             }
             case Unsubscribe _ -> sender.closeOutbound();
             case HeadsRequest _ -> {
-                boolean permitted = state.isMember();
-                List<Head> heads = permitted ? HeadsBuilder.buildHeads(room, Set.of()) : List.of();
-                source.sendMessage(new Heads(roomId, heads, permitted && room.hasRecoveredOwnEvents()));
-                return HeadsBuilder.estimateCost(room, heads);
+                if (local.getNow() >= nextHeadsMillis) {
+                    return sendHeads(source);
+                }
+                headsRequested = true;
             }
             case Heads heads -> {
                 timer.wakeSoon();

@@ -15,6 +15,9 @@ final class StreamBuffers {
     /** Beyond this, the stream that buffers the most is restarted. */
     private static final int MAX_BUFFERED_BYTES = 24 << 20;
 
+    /** Beyond this, a connection is not read while one of its large packs waits for the CPU. */
+    private static final int BACKPRESSURE_BYTES = MAX_BUFFERED_BYTES / 4;
+
     /** The chunks of a closed stream are in flight for this many periods, and a slow link then drains a socket's buffer. */
     private static final int IN_FLIGHT_PERIODS = 2;
 
@@ -82,6 +85,13 @@ final class StreamBuffers {
 
     void addBufferedBytes(int bytes) {
         bufferedBytes += bytes;
+    }
+
+    /** Returns how much a whole pack counts toward the bytes at which its connection is no longer read. */
+    int getQueueWeight(int packBytes) {
+        return packBytes > PackChunk.MAX_BYTES && bufferedBytes > BACKPRESSURE_BYTES
+                ? Math.max(packBytes, Connection.MAX_QUEUED_BYTES)
+                : packBytes;
     }
 
     boolean isOverLimit() {

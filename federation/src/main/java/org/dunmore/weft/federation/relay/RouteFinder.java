@@ -40,16 +40,23 @@ final class RouteFinder {
     /** The candidates that are dialed. The target uses the last ones only if it cannot reach the first. */
     private static final int MAX_DIALED_COUNT = 2 * HomeRelays.HOME_COUNT;
 
+    /** A {@code Watch} takes a packet and an acknowledgement, so this is about 3 kB/s. */
+    private static final int SITE_WATCHES_PER_SECOND = 20;
+
     /** A path through {@code relay}. It is {@code provisional} if a much shorter one is only avoided for a recent failure. */
     record Route(RelayLink relay, int roundTripMillis, boolean provisional) {}
 
     /**
      * Limits the dials of relays by all finders, at about 3 kB each. A finder's first dials have their own budget, so
-     * that servers that are long absent do not delay them.
+     * that servers that are long absent do not delay them. An optional {@code Watch} over a WAN is charged once for each
+     * server of the site.
      */
-    record DialBudget(TokenBucket firstDials, TokenBucket laterDials) {
+    record DialBudget(TokenBucket firstDials, TokenBucket laterDials, TokenBucket siteWatches) {
         DialBudget(boolean metered) {
-            this(new TokenBucket(metered ? 0.02 : 0.5, 8), new TokenBucket(metered ? 0.002 : 0.1, 2));
+            this(
+                    new TokenBucket(metered ? 0.02 : 0.5, 8),
+                    new TokenBucket(metered ? 0.002 : 0.1, 2),
+                    new TokenBucket(SITE_WATCHES_PER_SECOND, 2 * SITE_WATCHES_PER_SECOND));
         }
     }
 
@@ -66,6 +73,7 @@ final class RouteFinder {
     private final Map<Peer, Backoff> penalties = new HashMap<>();
     private final Backoff dialBackoff = new Backoff(MIN_DIAL_INTERVAL_MILLIS, MAX_DIAL_INTERVAL_MILLIS);
     private int dialCount;
+    private boolean urgent;
     private long answerDeadline;
     private long alternativeDeadline;
 
@@ -113,6 +121,10 @@ final class RouteFinder {
                         .thenComparingInt(this::getRoundTripMillis))
                 .orElse(null);
         if (best == null || getPenaltyMillis(best, now) > 0) {
+            updateUrgency();
+            if (urgent) {
+                dialUnreachableHomes();
+            }
             askConnectedRelays(now);
             dialNextRelay(now);
             if (best == null || now < alternativeDeadline) {
@@ -128,6 +140,16 @@ final class RouteFinder {
                 relays.stream().anyMatch(relay -> 2 * getRoundTripMillis(relay) < roundTripMillis));
     }
 
+    private void updateUrgency() {
+        boolean wasUrgent = urgent;
+        urgent = peers.getPlanner().hasUrgentRequest(target);
+        if (urgent && !wasUrgent) {
+            // The optional requests may have expired while they waited for the site's budget.
+            dialBackoff.reset();
+            dialCount = 0;
+        }
+    }
+
     /** Asks the likeliest relays first, and the others once those have had time to answer. */
     private void askConnectedRelays(long now) {
         boolean asksAll = !reportedRoundTrips.isEmpty() && now >= answerDeadline;
@@ -136,13 +158,33 @@ final class RouteFinder {
                 .flatMap(candidate -> Stream.ofNullable(links.get(candidate.getName())))
                 .limit(asksAll ? MAX_ASKED_COUNT : HomeRelays.HOME_COUNT)
                 .forEach(relay -> {
-                    if (reportedRoundTrips.putIfAbsent(relay, 0) == null) {
+                    if (!reportedRoundTrips.containsKey(relay) && tryChargeWatch(relay.getPeer(), now)) {
+                        reportedRoundTrips.put(relay, 0);
                         relay.sendMessage(new RelayMessage.Watch(target.getName()));
                         answerDeadline = Math.max(
                                 answerDeadline,
                                 now + ANSWER_TIMEOUT_MILLIS + relay.getPeer().getRoundTripMillis());
                     }
                 });
+    }
+
+    private boolean tryChargeWatch(Peer relay, long now) {
+        if (urgent || !relay.isOverWan()) {
+            return true;
+        }
+        boolean available = dialBudget.siteWatches.getAvailableMillis(now) <= now;
+        if (available) {
+            dialBudget.siteWatches.spendTokens(now, peers.getSites().getOwnSiteSize());
+        }
+        return available;
+    }
+
+    /** If a cut separates the target from this server, its homes are the first candidates that this server cannot reach. */
+    private void dialUnreachableHomes() {
+        homes.rankCandidates(target).stream()
+                .filter(Peer::isUnreachable)
+                .limit(HomeRelays.HOME_COUNT)
+                .forEach(home -> peers.getPlanner().requestConnection(home, DialPriority.REQUIRED));
     }
 
     private void dialNextRelay(long now) {
@@ -156,7 +198,7 @@ final class RouteFinder {
         candidates.stream()
                 .limit(HomeRelays.HOME_COUNT)
                 .filter(Peer::isUnreachable)
-                .forEach(candidate -> peers.getPlanner().requestProbe(candidate, DialPriority.REQUIRED));
+                .forEach(candidate -> peers.getPlanner().requestProbe(candidate, getPriority(candidate)));
         Optional<Peer> next = candidates.stream()
                 .filter(candidate -> !candidate.isUnreachable())
                 .limit(MAX_DIALED_COUNT)
@@ -165,8 +207,13 @@ final class RouteFinder {
         if (next.isPresent()
                 && (dialCount < MAX_DIALED_COUNT ? dialBudget.firstDials : dialBudget.laterDials).tryAcquire(now)) {
             dialCount++;
-            peers.getPlanner().requestConnection(next.get(), DialPriority.REQUIRED);
+            peers.getPlanner().requestConnection(next.get(), getPriority(next.get()));
         }
+    }
+
+    /** After a cut, all servers of a site search for all absent members. Urgent dials would bypass the site's budget. */
+    private DialPriority getPriority(Peer relay) {
+        return urgent || !relay.isOverWan() ? DialPriority.REQUIRED : DialPriority.SEARCH;
     }
 
     private long getPenaltyMillis(RelayLink relay, long now) {

@@ -107,8 +107,14 @@ public sealed interface Message {
     /**
      * The number of events that the sender will hold after a large gap that it receives other than from the receiver; 0
      * without such a gap. It stands until the next.
+     *
+     * @param slowLink whether each pack of that gap takes seconds to cross a link between sites
      */
-    record Backlog(RoomId roomId, int expectedLength) implements RoomMessage {}
+    record Backlog(RoomId roomId, int expectedLength, boolean slowLink) implements RoomMessage {
+        public Backlog(RoomId roomId, int expectedLength) {
+            this(roomId, expectedLength, false);
+        }
+    }
 
     /**
      * Opens a stream of the events that {@code heads} do not cover, and replaces any earlier stream of the room.

@@ -115,7 +115,12 @@ public final class MessageCodec {
             case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
-            case Backlog m -> writeHeader(30, m, out).writeVarint(m.expectedLength());
+            case Backlog m -> {
+                writeHeader(30, m, out).writeVarint(m.expectedLength());
+                if (m.slowLink()) {
+                    out.writeBoolean(true);
+                }
+            }
             case Credit m -> writeHeader(31, m, out).writeVarint(m.streamId()).writeVarint(m.byteCount());
             case RemovalHint m -> writeHeader(21, m, out).writeString(m.writerName());
             case HeadsRequest m -> writeHeader(22, m, out);
@@ -266,7 +271,7 @@ public final class MessageCodec {
                 new Presence(RoomId.read(in), in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
             case 19 -> readSubscribe(RoomId.read(in), in);
             case 20 -> new Unsubscribe(RoomId.read(in));
-            case 30 -> new Backlog(RoomId.read(in), in.readVarint());
+            case 30 -> new Backlog(RoomId.read(in), in.readVarint(), in.getRemaining() > 0 && in.readBoolean());
             case 31 -> new Credit(RoomId.read(in), in.readVarint(), in.readVarint());
             case 21 -> new RemovalHint(RoomId.read(in), in.readString(Identifiers.MAX_BYTES, "server name"));
             case 22 -> new HeadsRequest(RoomId.read(in));

@@ -76,6 +76,7 @@ class MessageCodecTest {
             new Announce(room, List.of(id)),
             new Presence(room, List.of(-1, 7)),
             new Backlog(room, 200_000),
+            new Backlog(room, 200_000, true),
             new Subscribe(room, 5, true, "", heads, null, 0),
             new Subscribe(room, 5, false, "@a:b", heads, new ResumePoint(9, 16_000, bytes), 400_000),
             new Message.Credit(room, 5, 180_000),

@@ -84,8 +84,10 @@ final class ReadRightsChecker {
         if (key.source.isHonest() && pack.permittedKeys == null && !hasFullRight(key, subscribe)) {
             Room room = key.source.getRoom(subscribe.roomId());
             RemovalRule rule = new RemovalRule(key.source, room, key.subscriber.getName());
-            pack.permittedKeys = collectKeys(
-                    room, rule.computeCausalPast(IntStream.concat(rule.findEndsOfJoins(), rule.findReopeningJoins())));
+            IntStream positions = IntStream.concat(
+                    IntStream.concat(rule.findEndsOfJoins(), rule.findReopeningJoins()),
+                    rule.findLastEventOfDroppedJoin());
+            pack.permittedKeys = collectKeys(room, rule.computeCausalPast(positions));
         }
         if (chunk.offset() + chunk.bytes().length == chunk.packLength()) {
             currentPacks.remove(key);

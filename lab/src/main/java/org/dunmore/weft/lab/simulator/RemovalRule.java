@@ -137,6 +137,27 @@ final class RemovalRule {
                 .stream();
     }
 
+    /** Returns the position of the server's last event, if a joined user wrote it and the state has no end of a join. */
+    IntStream findLastEventOfDroppedJoin() {
+        if (findLastEndOfJoin().findAny().isPresent()) {
+            return IntStream.empty();
+        }
+        return IntStream.range(0, room.getLength())
+                .filter(position -> room.getOrigin(room.getEvent(position))
+                        .getCertificate()
+                        .name()
+                        .equals(removedServerName))
+                .max()
+                .stream()
+                .filter(position -> {
+                    StoredEvent event = room.getEvent(position);
+                    return IntStream.of(event.getFrontierBefore(), event.getFrontierAfter())
+                            .anyMatch(frontier -> room.getState(frontier)
+                                            .getMembership(event.getBody().sender())
+                                    == Membership.JOIN);
+                });
+    }
+
     /** Returns the positions of all accepted events that ended a join of a user of the server, also in a losing branch. */
     IntStream findEndsOfJoins() {
         return IntStream.range(0, room.getLength()).filter(position -> {

@@ -71,7 +71,6 @@ class LateDeliveryTest {
 
     /** Server 0 has one core, which imports more slowly than the link delivers. Random letters compress to 4.7 bits each. */
     @Test
-    @ExpectedToFail("the partial packs of all peers exceed the stream buffers, so StreamTable restarts streams")
     void largeGapsFromManyPeersCrossTheLinkOnce() {
         int peerCount = 40;
         int eventCount = 60;
