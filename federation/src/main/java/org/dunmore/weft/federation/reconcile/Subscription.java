@@ -244,7 +244,7 @@ public final class Subscription implements InboundStream.Listener {
     @Override
     public void resynchronizeStream(String cause) {
         LOG.debug("Resynchronizing {} with {}: {}", roomId, peer.getName(), cause);
-        boolean removed = !local.isJoined() && local.room().getLength() > 0 && local.isMember(peer.getName());
+        boolean removed = !local.isJoined() && local.room().getLength() > 0 && mayBeMember();
         unproductiveCount = removed == countedWhileRemoved ? unproductiveCount + 1 : 1;
         countedWhileRemoved = removed;
         if (unproductiveCount > MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS) {
@@ -264,6 +264,12 @@ public final class Subscription implements InboundStream.Listener {
             restartBackoff.recordFailure(local.getNow());
         }
         timer.wakeNow();
+    }
+
+    /** A server that has left learns of no later join, so any peer may be a member. The source of a join must still deliver. */
+    private boolean mayBeMember() {
+        return local.isMember(peer.getName())
+                || (joinCallback == null && local.room().getServers().findLatestBranch(local.getServerName()) != null);
     }
 
     @Override
