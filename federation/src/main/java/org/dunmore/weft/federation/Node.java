@@ -12,7 +12,6 @@ import java.util.function.IntSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -323,18 +322,16 @@ public final class Node implements Protocol, RoomGateway {
             return CompletableFuture.completedFuture(null);
         }
         return joinFetcher.prepareJoin(
-                roomId,
-                userId,
-                Stream.concat(inviteInbox.listInvitingServers(userId, roomId).stream(), candidateServers.stream())
-                        .toList());
+                roomId, userId, inviteInbox.listInvitingServers(userId, roomId), candidateServers);
     }
 
     @Override
-    public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
-        if (bundles.canAnswerInviteOffline(roomId, userId)) {
+    public CompletableFuture<Void> prepareDecline(
+            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers) {
+        if (bundles.canAnswerInviteOffline(roomId, userId) && joinFetcher.holdsEvent(roomId, inviteId)) {
             return CompletableFuture.completedFuture(null);
         }
-        return joinFetcher.prepareDecline(roomId, userId, candidateServers);
+        return joinFetcher.prepareDecline(roomId, userId, inviteId, invitingServers);
     }
 
     @Override

@@ -31,9 +31,11 @@ public interface RoomGateway {
 
     /**
      * Like {@link #prepareJoin}, for the leave with which {@code userId} declines an invite. A decline must not make this
-     * server store a room of any size, so it fails with {@code FORBIDDEN} once the history proves long.
+     * server store a room of any size, so it fails with {@code FORBIDDEN} once the history proves long. It fails
+     * with {@code UNREACHABLE} while the history lacks {@code inviteId} and one of {@code invitingServers} may still have it.
      */
-    CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers);
+    CompletableFuture<Void> prepareDecline(
+            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers);
 
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);

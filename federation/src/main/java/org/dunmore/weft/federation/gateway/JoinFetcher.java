@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -106,25 +107,31 @@ public final class JoinFetcher {
         this.prefetcher = prefetcher;
     }
 
-    public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        return fetchHistory(roomId, userId, candidateServers, Integer.MAX_VALUE);
+    /** Asks {@code invitingServers}, whose invites of {@code userId} are pending, and then {@code candidateServers}. */
+    public CompletableFuture<Void> prepareJoin(
+            RoomId roomId, String userId, List<String> invitingServers, List<String> candidateServers) {
+        return fetchHistory(new Join(roomId, userId, invitingServers, candidateServers, null));
     }
 
-    public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
-        return fetchHistory(roomId, userId, candidateServers, MAX_DECLINE_EVENT_COUNT);
+    public CompletableFuture<Void> prepareDecline(
+            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers) {
+        return fetchHistory(new Join(roomId, userId, invitingServers, List.of(), inviteId));
     }
 
-    private CompletableFuture<Void> fetchHistory(
-            RoomId roomId, String userId, List<String> candidateServers, int maxEventCount) {
-        if (isJoined(roomId)) {
+    public boolean holdsEvent(RoomId roomId, EventId eventId) {
+        Room room = context.rooms().findRoom(roomId);
+        return room != null && room.findPosition(eventId) >= 0;
+    }
+
+    private CompletableFuture<Void> fetchHistory(Join join) {
+        if (isJoined(join.roomId)) {
             return CompletableFuture.completedFuture(null);
         }
         if (waitingCount >= MAX_WAITING_JOINS) {
             return CompletableFuture.failedFuture(new RemoteFailureException(
                     RemoteFailureException.Reason.UNREACHABLE, MAX_WAITING_JOINS + " joins are already waiting"));
         }
-        Join join = new Join(roomId, userId, candidateServers, maxEventCount);
-        ArrayDeque<Join> joins = joinsByRoom.computeIfAbsent(roomId, _ -> new ArrayDeque<>());
+        ArrayDeque<Join> joins = joinsByRoom.computeIfAbsent(join.roomId, _ -> new ArrayDeque<>());
         joins.add(join);
         waitingCount++;
         if (joins.size() == 1) {
@@ -142,7 +149,12 @@ public final class JoinFetcher {
         final CompletableFuture<Void> future = new CompletableFuture<>();
         private final RoomId roomId;
         private final String userId;
+        private final List<String> invitingServers;
         private final List<String> candidateServers;
+
+        /** Null for a join. */
+        private final @Nullable EventId declinedInviteId;
+
         private final int maxEventCount;
         private final long requestMillis;
 
@@ -176,6 +188,8 @@ public final class JoinFetcher {
         private boolean anyUnreachable;
         private boolean anyForbidden;
         private boolean forbiddenByNamedServer;
+        private boolean forbiddenByInviter;
+        private boolean anySourceLackedInvite;
         private boolean anyTransferBroke;
         private boolean hasPrefetched;
 
@@ -184,11 +198,19 @@ public final class JoinFetcher {
 
         private int attemptNumber;
 
-        Join(RoomId roomId, String userId, List<String> candidateServers, int maxEventCount) {
-            this.maxEventCount = maxEventCount;
+        Join(
+                RoomId roomId,
+                String userId,
+                List<String> invitingServers,
+                List<String> otherServers,
+                @Nullable EventId declinedInviteId) {
             this.roomId = roomId;
             this.userId = userId;
-            this.candidateServers = candidateServers;
+            this.invitingServers = invitingServers;
+            this.declinedInviteId = declinedInviteId;
+            candidateServers = Stream.concat(invitingServers.stream(), otherServers.stream())
+                    .toList();
+            maxEventCount = declinedInviteId == null ? Integer.MAX_VALUE : MAX_DECLINE_EVENT_COUNT;
             requestMillis = context.scheduler().getNow();
             progressMillis = requestMillis;
         }
@@ -221,7 +243,7 @@ public final class JoinFetcher {
         private boolean isSameRequest(Join other) {
             return other.userId.equals(userId)
                     && other.candidateServers.equals(candidateServers)
-                    && other.maxEventCount == maxEventCount;
+                    && Objects.equals(other.declinedInviteId, declinedInviteId);
         }
 
         private void collectCandidates() {
@@ -257,10 +279,14 @@ public final class JoinFetcher {
                 unreachedPeers.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED));
                 unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
                 context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
+            } else if ((anyForbidden || anySourceLackedInvite) && awaitsInviteHolder()) {
+                finishJoin(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE,
+                        "no reachable server of room " + roomId + " has the invite of " + userId));
             } else if (anyForbidden) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
-            } else if (isLastServer()) {
+            } else if (isLastServer() || anySourceLackedInvite) {
                 finishJoin(null);
             } else if (anyUnreachable) {
                 finishJoin(
@@ -269,6 +295,17 @@ public final class JoinFetcher {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.NOT_FOUND, "no server knows room " + roomId));
             }
+        }
+
+        /** Returns whether an inviter's server, or a server that it referred to, has not answered. Other members can lack its invite. */
+        private boolean awaitsInviteHolder() {
+            return !invitingServers.isEmpty()
+                    && !forbiddenByInviter
+                    && (!answeredPeers.containsAll(referredPeers)
+                            || invitingServers.stream()
+                                    .filter(name -> !name.equals(context.getServerName()))
+                                    .map(peers.getDirectory()::findPeer)
+                                    .anyMatch(peer -> !answeredPeers.contains(peer)));
         }
 
         private String describeUnreachable() {
@@ -367,6 +404,7 @@ public final class JoinFetcher {
                         refusingPeers.add(peer);
                     }
                     forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
+                    forbiddenByInviter |= status == Status.FORBIDDEN && invitingServers.contains(peer.getName());
                     if (status == Status.UNKNOWN_ROOM) {
                         List<String> referrals = link.getState().getReferrals();
                         fullSource = referrals.contains(peer.getName()) ? peer : fullSource;
@@ -505,7 +543,12 @@ public final class JoinFetcher {
             if (room != null
                     && (room.getServers().isJoined(source.getName())
                             || (!anyForbidden && getAdmittingServers().contains(source.getName())))) {
-                finishJoin(null);
+                if (declinedInviteId != null && !holdsEvent(roomId, declinedInviteId) && awaitsInviteHolder()) {
+                    anySourceLackedInvite = true;
+                    tryNextCandidate();
+                } else {
+                    finishJoin(null);
+                }
             } else {
                 addReferrals(getAdmittingServers());
                 tryNextCandidate();

@@ -141,6 +141,7 @@ class InviteResolutionTest {
                 .prepareDecline(
                         fixture.roomId(),
                         fixture.getUser(2).id(),
+                        invite,
                         List.of(fixture.getServer(0).getName()));
 
         simulation.awaitResult(fetch);

@@ -152,13 +152,14 @@ class MembershipTest {
         simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 50, 0);
         Fixture fixture = Fixture.createFixture(simulation, 1);
         simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 20_000, 100));
-        fixture.setMembership(0, 1, "invite");
+        EventId invite = fixture.setMembership(0, 1, "invite");
 
         CompletableFuture<Void> fetch = fixture.getServer(1)
                 .getNode()
                 .prepareDecline(
                         fixture.roomId(),
                         fixture.getUser(1).id(),
+                        invite,
                         List.of(fixture.getServer(0).getName()));
 
         assertThatThrownBy(() -> simulation.awaitResult(fetch)).cause().hasMessageContaining("has over 5000 events");

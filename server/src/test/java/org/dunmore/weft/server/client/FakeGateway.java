@@ -55,8 +55,9 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Void> prepareDecline(RoomId roomId, String userId, List<String> candidateServers) {
-        return prepareJoin(roomId, userId, candidateServers);
+    public CompletableFuture<Void> prepareDecline(
+            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers) {
+        return prepareJoin(roomId, userId, invitingServers);
     }
 
     @Override

@@ -87,6 +87,27 @@ class PendingInviteTest {
                 .isEqualTo(Membership.LEAVE);
     }
 
+    @Test
+    void declineWaitsForAnInviteThatAFollowedRoomLacks() {
+        ApiFixture otherServer = new ApiFixture("b.test");
+        ApiFixture.User cai = otherServer.registerUser("cai");
+        String roomId = cai.createRoom("{'preset':'public_chat'}");
+        server.pullFrom(otherServer, roomId);
+        cai.changeMembership(roomId, "invite", bo.id).assertOk();
+        Room otherRoom = otherServer.getRoom(roomId);
+        StoredEvent invite = otherRoom.getEvent(otherRoom.getLength() - 1);
+        amal.joinRoom(roomId).assertOk();
+        server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
+        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+
+        server.pullFrom(otherServer, roomId);
+        server.restartServer();
+        bo.get("/sync").assertOk();
+
+        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
+                .isEqualTo(Membership.LEAVE);
+    }
+
     private void reactivateBo() {
         ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("bo", "correct horse"))
                 .join();

@@ -105,6 +105,7 @@ final class DeclinedInvites {
                 .prepareDecline(
                         key.roomId,
                         key.userId,
+                        decline.inviteId,
                         Stream.ofNullable(decline.source).toList())
                 .thenCompose(_ -> rooms.prepareRoom(key.roomId))
                 .thenAccept(room -> authorLeave(key, decline, room))
@@ -138,8 +139,15 @@ final class DeclinedInvites {
             }
         } else if (failure != null) {
             LOG.warn("cannot write the leave of {} in {}", key.userId, key.roomId, failure);
+        } else if (awaitsInvite(context.rooms().findRoom(key.roomId), decline)) {
+            return;
         }
         removeDecline(key);
+    }
+
+    /** Returns whether {@code room} lacks the declined invite, which its links can still deliver. */
+    private boolean awaitsInvite(@Nullable Room room, Decline decline) {
+        return room != null && isFollowed(room) && room.findPosition(decline.inviteId) < 0;
     }
 
     private boolean isFollowed(@Nullable Room room) {
