@@ -49,6 +49,7 @@ public final class Eraser {
     private final RoomGateway gateway;
     private final Function<Room, RoomView> views;
     private final ConfirmationGate gate;
+    private final RedactionSources sources;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
@@ -78,7 +79,8 @@ public final class Eraser {
                 Table.UNCONFIRMED_REDACTIONS,
                 CONFIRMATION_DELAY_MILLIS,
                 gate::permitsConfirmation,
-                this::evaluateRedaction);
+                new ConfirmationPolicy());
+        sources = new RedactionSources(context, transfers, confirmer::reevaluateEntries);
         TopLevelServers topLevelServers = new TopLevelServers();
         requests = new ProofRequests(context, outbox, topLevelServers, new AnswerListener());
         republisher = new ProofPublisher(
@@ -91,11 +93,9 @@ public final class Eraser {
                 this::permitsRepublication,
                 (_, erased) -> new ProofPublisher.Request(
                         erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null));
-        signer = new ProofSigner(context, gate, outbox, views, topLevelServers, republisher);
-        context.rooms().addTypeListener(EventTypes.REDACTION, (room, event) -> {
-            transfers.recordSender(room, event);
-            confirmer.addEntry(room, event.getPosition());
-        });
+        signer = new ProofSigner(context, gate, sources, outbox, views, topLevelServers, republisher);
+        context.rooms()
+                .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
         new OperatorErasures(context.rooms(), jobs).startErasing();
@@ -196,12 +196,12 @@ public final class Eraser {
             requests.cancelRequest(room, redaction.getPosition(), target);
             return new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
         }
+        boolean isOriginJoined = room.getServers()
+                .isJoined(room.getOrigin(target).getCertificate().name());
         if (!Redactions.isByAuthor(redaction, target)
-                && (ownTarget
-                        || !room.getServers()
-                                .isJoined(
-                                        room.getOrigin(target).getCertificate().name()))) {
-            gate.transfers().requireSenderHeads(room, redaction.getPosition());
+                && (ownTarget || !isOriginJoined)
+                && !sources.requireEvidence(room, redaction.getPosition())) {
+            return new ProofPublisher.Request(target, Timing.AFTER_EVIDENCE, null);
         }
         if (!ownTarget) {
             return new ProofPublisher.Request(
@@ -217,6 +217,18 @@ public final class Eraser {
     private void eraseWithoutEvent(Room room, StoredEvent redaction, StoredEvent target) {
         signer.eraseOwnEvent(room, target);
         confirmer.removeEntry(room, redaction.getPosition());
+    }
+
+    private final class ConfirmationPolicy implements ProofPublisher.Policy {
+        @Override
+        public ProofPublisher.@Nullable Request evaluateEntry(Room room, StoredEvent entry) {
+            return evaluateRedaction(room, entry);
+        }
+
+        @Override
+        public void onEntryRemoved(Room room, int position) {
+            sources.removeRedaction(room, position);
+        }
     }
 
     private final class AnswerListener implements ProofRequests.Listener {

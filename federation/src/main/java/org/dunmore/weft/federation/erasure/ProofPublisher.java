@@ -35,6 +35,8 @@ final class ProofPublisher {
         NOW,
         /** After the publisher's delay, once its {@link Gate} is open, if the policy still asks for it then. */
         AFTER_DELAY,
+        /** Not before {@link #reevaluateEntries(Room)}, and then as {@link #AFTER_DELAY}. */
+        AFTER_EVIDENCE,
         /** Not in the room's current state. */
         AFTER_STATE_CHANGE
     }
@@ -52,6 +54,8 @@ final class ProofPublisher {
         /** Returns null if {@code entry} will never need a proof. */
         @Nullable
         Request evaluateEntry(Room room, StoredEvent entry);
+
+        default void onEntryRemoved(Room room, int position) {}
     }
 
     /** Decides whether the entries of a room whose delay has ended must wait longer. */
@@ -98,6 +102,7 @@ final class ProofPublisher {
 
     void removeEntry(Room room, int position) {
         context.store().delete(createKey(room, position));
+        policy.onEntryRemoved(room, position);
     }
 
     /** Makes the entry at {@code position} wait for a whole delay again. */
@@ -110,6 +115,10 @@ final class ProofPublisher {
 
     void reevaluateEntries() {
         queues.values().forEach(queue -> queue.startPassFrom(0));
+    }
+
+    void reevaluateEntries(Room room) {
+        queues.values().stream().filter(queue -> queue.room.equals(room)).forEach(queue -> queue.startPassFrom(0));
     }
 
     boolean isQueued(Room room, int position) {
@@ -155,6 +164,9 @@ final class ProofPublisher {
         /** The entries below this position will have waited at {@link #delayEndMillis}. */
         private int delayedLength;
 
+        /** The first entry of this pass that had waited for the delay, but lacked evidence. */
+        private int postponedPosition = NO_PASS;
+
         private long delayEndMillis = Scheduler.NEVER;
 
         OriginQueue(Room room, int originIndex) {
@@ -197,10 +209,12 @@ final class ProofPublisher {
                     removeEntry(room, position);
                 } else if (request.timing == Timing.AFTER_STATE_CHANGE) {
                     setSuspended(key, true);
-                } else if (setSuspended(key, false) && request.timing == Timing.AFTER_DELAY) {
+                } else if (setSuspended(key, false) && request.timing != Timing.NOW) {
                     restartDelay(position);
-                } else if (request.timing == Timing.AFTER_DELAY && position >= dueLength) {
+                } else if (request.timing != Timing.NOW && position >= dueLength) {
                     startDelay();
+                } else if (request.timing == Timing.AFTER_EVIDENCE) {
+                    postponedPosition = Math.min(postponedPosition, position);
                 } else if (request.action != null) {
                     request.action.run();
                 } else if (context.rooms().canMerge(room)) {
@@ -215,6 +229,8 @@ final class ProofPublisher {
                 return true;
             }
             nextPosition = NO_PASS;
+            dueLength = Math.min(dueLength, postponedPosition);
+            postponedPosition = NO_PASS;
             if (listKeys(0, 1).isEmpty()) {
                 queues.remove(room.getChains().getOrigins().get(originIndex), this);
             } else if (hasDelayEnded()) {

@@ -32,6 +32,7 @@ final class ProofSigner {
 
     private final NodeContext context;
     private final ConfirmationGate gate;
+    private final RedactionSources sources;
     private final Outbox outbox;
     private final Function<Room, RoomView> views;
     private final TopLevelServers topLevelServers;
@@ -41,12 +42,14 @@ final class ProofSigner {
     ProofSigner(
             NodeContext context,
             ConfirmationGate gate,
+            RedactionSources sources,
             Outbox outbox,
             Function<Room, RoomView> views,
             TopLevelServers topLevelServers,
             ProofPublisher republisher) {
         this.context = context;
         this.gate = gate;
+        this.sources = sources;
         this.outbox = outbox;
         this.views = views;
         this.topLevelServers = topLevelServers;
@@ -104,9 +107,12 @@ final class ProofSigner {
         if (!topLevelServers.includesServer(room, requesterName)) {
             // This server may be about to confirm a redaction that it holds.
             RoomView view = views.apply(room);
-            return view.showContent(target.getPosition(), view.createDependencies())
-                            .redaction()
-                    == null;
+            StoredEvent redaction = view.showContent(target.getPosition(), view.createDependencies())
+                    .redaction();
+            if (redaction != null) {
+                sources.recordRequest(room, redaction.getPosition(), requesterName);
+            }
+            return redaction == null;
         }
         boolean informed = isRequesterInformed.test(room);
         if (informed) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,6 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
@@ -45,14 +45,27 @@ public final class IncompleteTransfers {
     /** Heads can be large, so a request that no erasure awaits stays off the link until a heal is over. */
     private static final long BACKGROUND_REQUEST_DELAY_MILLIS = 60_000;
 
+    /** Receives the end of each transfer. */
+    public interface Listener {
+        /**
+         * Called in the batch that deletes the transfer.
+         *
+         * @param coveredLength the room holds all that the source had when it delivered any event below this position.
+         *     It is 0 if the transfer ended without that evidence
+         */
+        void onTransferEnded(Room room, String sourceName, int coveredLength);
+    }
+
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
     private final Alarm pollAlarm;
     private final Map<Room, Map<String, Transfer>> transfersByRoom = new LinkedHashMap<>();
 
-    /** For each room and peer, the position of the last event that {@link #recordSender} saw from that peer. */
-    private final Map<Room, Map<String, Integer>> lastPositionsByRoom = new LinkedHashMap<>();
+    /** The heads of the room that each writer's bundle last started. */
+    private final Map<String, Heads> bundleHeadsByWriter = new HashMap<>();
+
+    private Listener listener = (_, _, _) -> {};
 
     public IncompleteTransfers(NodeContext context, PeerManager peers, Replicator replicator) {
         this.context = context;
@@ -61,21 +74,25 @@ public final class IncompleteTransfers {
         pollAlarm = new Alarm(context.scheduler(), this::pollTransfers);
         context.store().scanPrefix(Table.INCOMPLETE_TRANSFERS.createKey(), (key, value) -> {
             ByteReader reader = new ByteReader(value);
-            addTransfer(
-                            requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))),
-                            reader.readString(Identifiers.MAX_BYTES, "source name"))
-                    .missingHeadIds
-                    .addAll(reader.readList(Head.MAX_COUNT, "head count", EventId::read));
+            Transfer transfer = addTransfer(
+                    requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))),
+                    reader.readString(Identifiers.MAX_BYTES, "source name"));
+            transfer.missingHeadIds.addAll(reader.readList(Head.MAX_COUNT, "head count", EventId::read));
+            transfer.coveredLength = reader.getRemaining() > 0 ? reader.readInt() : 0;
             return true;
         });
         context.rooms().addAppendListener(this::recordStreams);
     }
 
-    /** Returns whether a member has claimed events of {@code room} that have not arrived, and dials such members. */
+    public void setListener(Listener listener) {
+        this.listener = listener;
+    }
+
+    /** Returns whether a server has claimed events of {@code room} that have not arrived, and dials such servers. */
     public boolean hasMissingEvents(Room room) {
         updateRoom(room, true);
         List<Peer> sources = getTransfers(room).keySet().stream()
-                .filter(room.getServers()::isJoined)
+                .filter(sourceName -> !isRemoved(room, sourceName))
                 .map(peers.getDirectory()::getPeer)
                 .toList();
         sources.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.LAZY));
@@ -94,41 +111,41 @@ public final class IncompleteTransfers {
         });
     }
 
-    /** Notes the peer that has delivered {@code event}, for {@link #requireSenderHeads}. Call it during the event's append. */
-    public void recordSender(Room room, StoredEvent event) {
+    /** Returns the peer or bundle writer whose pack {@code room} is appending, or null if that is unknown. */
+    public @Nullable String findSourceName(Room room) {
         RoomReplica replica = replicator.findReplica(room.getId());
-        String senderName = replica == null ? null : replica.getImporter().getLastSenderName();
-        if (senderName != null && !room.getOrigin(event).getCertificate().name().equals(context.getServerName())) {
-            lastPositionsByRoom
-                    .computeIfAbsent(room, _ -> new LinkedHashMap<>())
-                    .put(senderName, event.getPosition());
+        if (replica == null) {
+            return null;
         }
+        return replica.committingWriterName != null
+                ? replica.committingWriterName
+                : replica.getImporter().getLastSenderName();
     }
 
     /**
-     * Starts a transfer, once, from the peer that delivered the event at {@code position}. A live pack states no backlog,
-     * although any number of later ones may be queued on its connection.
+     * Starts a transfer from {@code sourceName} that only its heads can end. A live pack states no backlog, although any
+     * number of later ones may be queued on its connection, and neither does a pack for a removed server.
      */
-    public void requireSenderHeads(Room room, int position) {
-        Map<String, Integer> lastPositions = lastPositionsByRoom.getOrDefault(room, Map.of());
-        for (String senderName : List.copyOf(lastPositions.keySet())) {
-            if (requireNonNull(lastPositions.get(senderName)) >= position) {
-                lastPositions.remove(senderName);
-                addTransfer(room, senderName).requireHeads();
-            }
-        }
+    public void requireHeads(Room room, String sourceName) {
+        addTransfer(room, sourceName).requireHeads();
+    }
+
+    /** Returns the name of a connected member of {@code room}, or null. */
+    public @Nullable String findConnectedMember(Room room) {
+        return getReplica(room).getMembers().stream()
+                .filter(Peer::isConnected)
+                .map(Peer::getName)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Records the {@code heads} that precede a room's packs in a bundle. A late bundle ends no transfer. */
     public void recordBundleHeads(String writerName, Heads heads) {
+        bundleHeadsByWriter.put(writerName, heads);
         Room room = context.rooms().findRoom(heads.roomId());
         List<EventId> missingIds = room == null ? List.of() : listMissingIds(room, heads);
-        if (room != null && !missingIds.isEmpty()) {
-            Transfer transfer = addTransfer(room, writerName);
-            transfer.storeHeadIds(Stream.concat(missingIds.stream(), transfer.missingHeadIds.stream())
-                    .distinct()
-                    .limit(Head.MAX_COUNT)
-                    .toList());
+        if (room != null && room.getLength() > 0 && !missingIds.isEmpty()) {
+            addTransfer(room, writerName).addHeadIds(missingIds);
         }
     }
 
@@ -142,14 +159,25 @@ public final class IncompleteTransfers {
             return 0;
         }
         transfer.awaitsHeads = false;
-        transfer.requiresHeads = false;
-        List<EventId> missingIds = listMissingIds(transfer.room, heads);
-        if (missingIds.isEmpty()) {
-            transfer.finishTransfer();
-        } else {
+        // A room has at least one head. A source states none if this server is not joined in the source's state.
+        transfer.isRefused = heads.heads().isEmpty();
+        if (!transfer.isRefused) {
+            List<EventId> missingIds = listMissingIds(transfer.room, heads);
             transfer.storeHeadIds(missingIds);
+            if (missingIds.isEmpty()) {
+                transfer.finishTransfer(transfer.room.getLength());
+            }
         }
         return 100L * heads.heads().size();
+    }
+
+    /** A server that the room does not know is not removed: a join follows all that it cites, so it arrives last. */
+    private static boolean isRemoved(Room room, String serverName) {
+        return !room.getServers().isJoined(serverName)
+                && room.getServers()
+                        .streamRemovalPositions(serverName)
+                        .findAny()
+                        .isPresent();
     }
 
     private static List<EventId> listMissingIds(Room room, Heads heads) {
@@ -176,17 +204,32 @@ public final class IncompleteTransfers {
 
     private void recordStreams(Room room) {
         RoomReplica replica = getReplica(room);
-        if (replica.getPendingEventCount() > 0 || replica.isReceiving()) {
+        if (replica.committingWriterName != null) {
+            recordBundlePack(room, replica.committingWriterName);
+        } else if (replica.getPendingEventCount() > 0 || replica.isReceiving()) {
             for (RoomLink link : replica.getLinks()) {
                 InboundStream stream = link.getSubscription().getInbound();
-                if (stream != null && hasPendingEvents(stream)) {
+                if (stream != null
+                        && hasPendingEvents(stream)
+                        && (link.getState().isMember() || stream.getServerName().equals(findSourceName(room)))) {
                     addTransfer(room, link.getPeer().getName()).recordStream(stream);
                 }
             }
         }
         List.copyOf(getTransfers(room).values()).stream()
                 .filter(Transfer::hasDrainedStream)
-                .forEach(Transfer::finishTransfer);
+                .forEach(transfer -> transfer.finishTransfer(0));
+    }
+
+    /** The room may have been empty at the bundle's heads, or another source may have ended the transfer since. */
+    private void recordBundlePack(Room room, String writerName) {
+        Transfer transfer = addTransfer(room, writerName);
+        Heads heads = bundleHeadsByWriter.get(writerName);
+        if (transfer.missingHeadIds.isEmpty() && heads != null && heads.roomId().equals(room.getId())) {
+            transfer.addHeadIds(heads.heads().stream().map(Head::id).toList());
+        } else {
+            transfer.addHeadIds(List.of());
+        }
     }
 
     /** A stream's reported count omits its backlog after a pack of duplicates. */
@@ -211,10 +254,16 @@ public final class IncompleteTransfers {
         final Room room;
         final String sourceName;
 
-        /** The source's heads that the room lacked at {@link #checkedLength}. Empty if they are unknown. */
+        /** The source's heads, without some that the room holds. Empty if they are unknown. */
         final ArrayDeque<EventId> missingHeadIds = new ArrayDeque<>();
 
+        /** The source stated {@link #missingHeadIds} no earlier than it delivered any event below this position. */
+        int coveredLength;
+
         boolean awaitsHeads;
+
+        /** Whether the source's last answer had no heads. */
+        boolean isRefused;
 
         /** Whether a stream without pending events is no sufficient evidence. */
         boolean requiresHeads;
@@ -240,27 +289,40 @@ public final class IncompleteTransfers {
                 storeHeadIds(List.of());
             }
             streamId = stream.id;
+            isRefused = false;
             requestMillis = Scheduler.DISTANT_PAST;
             lastProgressMillis = context.scheduler().getNow();
         }
 
         void requireHeads() {
+            if (!requiresHeads && missingHeadIds.isEmpty()) {
+                requestMillis = Scheduler.DISTANT_PAST;
+                storeHeadIds(List.of());
+            }
             requiresHeads = true;
-            requestMillis = Scheduler.DISTANT_PAST;
-            storeHeadIds(List.of());
             updateTransfer(true);
+        }
+
+        void addHeadIds(List<EventId> headIds) {
+            storeHeadIds(Stream.concat(headIds.stream(), missingHeadIds.stream())
+                    .distinct()
+                    .limit(Head.MAX_COUNT)
+                    .toList());
+            isRefused = false;
         }
 
         void storeHeadIds(List<EventId> headIds) {
             missingHeadIds.clear();
             missingHeadIds.addAll(headIds);
-            checkedLength = room.getLength();
+            checkedLength = 0;
+            coveredLength = room.getLength();
             context.store()
                     .put(
                             createKey(),
                             new ByteWriter()
                                     .writeString(sourceName)
                                     .writeList(headIds, EventId::write)
+                                    .writeInt(coveredLength)
                                     .toByteArray());
         }
 
@@ -276,16 +338,27 @@ public final class IncompleteTransfers {
 
         void updateTransfer(boolean isAwaited) {
             long now = context.scheduler().getNow();
-            if (hasDrainedStream() || removeStoredHeads() || now - lastProgressMillis >= TIMEOUT.toMillis()) {
-                finishTransfer();
+            if (removeStoredHeads()) {
+                finishTransfer(coveredLength);
                 return;
+            }
+            if (now - lastProgressMillis >= TIMEOUT.toMillis()) {
+                finishTransfer(room.getLength());
+                return;
+            }
+            if (hasDrainedStream() || (isRefused && missingHeadIds.isEmpty() && !isJoined())) {
+                finishTransfer(0);
+                return;
+            }
+            if (requiresHeads && !getSource().isConnected()) {
+                peers.getPlanner().requestConnection(getSource(), DialPriority.LAZY);
             }
             Connection connection = getSource().getConnection();
             if (connection != null
                     && (isAwaited || requiresHeads || now - lastProgressMillis >= BACKGROUND_REQUEST_DELAY_MILLIS)
                     && (now - requestMillis >= REQUEST_RETRY_MILLIS || connection.getOpenedMillis() > requestMillis)
                     && now >= getLink().getState().nextHeadsRequestMillis
-                    && room.getServers().isJoined(sourceName)
+                    && (requiresHeads || !isRemoved(room, sourceName))
                     && getReplica(room).getPendingEventCount() == 0) {
                 awaitsHeads = true;
                 requestMillis = now;
@@ -294,10 +367,16 @@ public final class IncompleteTransfers {
             }
         }
 
-        void finishTransfer() {
+        /** The heads for a removed server are only those of its removal, so they are evidence only for a joined one. */
+        void finishTransfer(int endLength) {
             context.store().delete(createKey());
             getTransfers(room).remove(sourceName);
             transfersByRoom.remove(room, Map.of());
+            listener.onTransferEnded(room, sourceName, endLength > 0 && isJoined() ? endLength : 0);
+        }
+
+        private boolean isJoined() {
+            return room.getServers().isJoined(context.getServerName());
         }
 
         /** Returns whether the last missing head has arrived. */

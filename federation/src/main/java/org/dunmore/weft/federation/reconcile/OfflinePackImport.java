@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,15 @@ public final class OfflinePackImport implements PackSource {
         return BLOCKING_SLICE_COST;
     }
 
+    private LogRange commitImport(PackImport packImport) {
+        replica.committingWriterName = packImport.getNewCount() > 0 ? serverName : null;
+        try {
+            return replica.getLocalRoom().sendLimit().commitImport(packImport);
+        } finally {
+            replica.committingWriterName = null;
+        }
+    }
+
     private void advanceImport() {
         if (currentImport == null || currentImport.isAborted()) {
             importer.endAuthorization(this);
@@ -83,8 +93,7 @@ public final class OfflinePackImport implements PackSource {
                 && packImport.hashSlice(RoomImporter.HASHING_SLICE_COST)
                 && importer.authorizeSlice(this, packImport)) {
             importer.endAuthorization(this);
-            importer.prepareForwarding(
-                    packImport, replica.getLocalRoom().sendLimit().commitImport(packImport), bytes);
+            importer.prepareForwarding(packImport, commitImport(packImport), bytes);
             newCount = packImport.getNewCount();
             done = true;
         }
