@@ -6,6 +6,7 @@ import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { formatId, getServerName } from "./identifiers.js";
 import { findIgnoredEvent } from "./moderation.js";
 import { findRepairedId } from "./repair-marker.js";
+import { listPromotionChain } from "./revocations.js";
 import { hasEmptyKey } from "./state.js";
 import { includesEvent } from "./state-graph.js";
 
@@ -36,7 +37,7 @@ function listRestrictions(room, revocation) {
     getValue,
     setsValue: (event) => getValue(event) !== getValue(event.replaced),
   });
-  if (!revocation.isPowerEvent || findRepairedId(revocation) !== undefined) return [];
+  if (!revocation.isPowerEvent || findRepairedId(room, revocation) !== undefined) return [];
   if (type === MEMBER && content.membership === "ban") {
     return [createRestriction((event) => Number(event?.content.membership !== "ban"))];
   }
@@ -63,10 +64,10 @@ function listRestrictions(room, revocation) {
   });
 }
 
-/** The events of `events` in which a user who knew of the revocation chose a value. @param {Restriction} restriction @param {StateEvent[]} events */
-function listLifts({ revocation, setsValue }, events) {
+/** The events of `events` in which a user who knew of the revocation chose a value. @param {Room} room @param {Restriction} restriction @param {StateEvent[]} events */
+function listLifts(room, { revocation, setsValue }, events) {
   return events.filter(
-    (event) => event.hasAncestor(revocation) && setsValue(event) && findRepairedId(event) === undefined,
+    (event) => event.hasAncestor(revocation) && setsValue(event) && findRepairedId(room, event) === undefined,
   );
 }
 
@@ -81,7 +82,7 @@ function hasUnexplainedContent(room, revocations, pastEvents, restrictions, repa
   // A repair of redacted levels copies only these properties.
   const thresholds = PROPERTIES_AFTER_REDACTION.get(POWER_LEVELS)?.filter((name) => name !== "users");
   if (thresholds?.some((name) => !isDeepStrictEqual(content[name], replaced?.content[name]))) return true;
-  const userEvents = pastEvents.filter((event) => findRepairedId(event) === undefined);
+  const userEvents = pastEvents.filter((event) => findRepairedId(room, event) === undefined);
   return Object.keys({ ...replaced?.content.users, ...content.users }).some((userId) => {
     /** @param {StateEvent | undefined} event */
     const getLevel = (event) => room.stateGraph.rules?.getUserLevel(event?.content, userId) ?? 0;
@@ -89,17 +90,29 @@ function hasUnexplainedContent(room, revocations, pastEvents, restrictions, repa
     if (level === getLevel(replaced)) return false;
     const changes = userEvents.filter((event) => getLevel(event) !== getLevel(event.replaced));
     const isTarget = restrictions.some(({ demotedUser }) => demotedUser === userId);
-    const isRepeated = (isTarget || level > getLevel(replaced)) && changes.some((event) => getLevel(event) === level);
+    /** A repair gives a user without an entry the current default level. @param {StateEvent | undefined} event */
+    const hasLevel = (event) => (event?.content.users?.[userId] ?? content.users_default ?? 0) === level;
+    const hasSteppedDown = (/** @type {StateEvent} */ grant) =>
+      changes.some((event) => event.sender === userId && event.hasAncestor(grant) && getLevel(event) < level);
+    const isRepeated =
+      level > getLevel(replaced)
+        ? changes.some((event) => hasLevel(event) && !hasSteppedDown(event))
+        : isTarget && changes.some((event) => hasLevel(event) || getLevel(event) === level);
     const isWithdrawn =
       level < getLevel(replaced) &&
-      changes.some((event) => getLevel(event.replaced) === level && revocations.listForStateEvent(event).length > 0);
+      changes.some((event) => {
+        const levels = event.replaced?.content;
+        const requiredLevel = Math.max(getLevel(event), levels?.events?.[POWER_LEVELS] ?? levels?.state_default ?? 50);
+        const sources = [event, ...listPromotionChain(room, event.replaced, event.sender, requiredLevel)];
+        return hasLevel(event.replaced) && sources.some((source) => revocations.listForStateEvent(source).length > 0);
+      });
     return !isRepeated && !isWithdrawn;
   });
 }
 
 /** Returns why `repair` is not allowed, or undefined. @param {Room} room @param {Revocations} revocations @param {StateEvent[]} keyEvents @param {StateEvent} repair */
 function findRepairViolation(room, revocations, keyEvents, repair) {
-  const revocationId = findRepairedId(repair);
+  const revocationId = findRepairedId(room, repair);
   const revocation = keyEvents.find((event) => event.id === revocationId);
   const restrictions = revocation ? listRestrictions(room, revocation) : [];
   if (revocation?.sender !== repair.sender || !repair.hasAncestor(revocation) || restrictions.length === 0) {
@@ -107,12 +120,21 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
   }
   /** @param {StateEvent} event */
   const isContested = (event) => revocations.listForStateEvent(event).some((other) => repair.hasAncestor(other));
+  /** A repair may withdraw a grant whose sender's promotion is canceled. @param {StateEvent} lift */
+  const hasContestedPromotion = ({ type, replaced, sender, id }) => {
+    const { frontierAfter } = /** @type {import("./room.js").RoomEvent} */ (room.eventsById.get(id));
+    const levelsEvent =
+      type === POWER_LEVELS ? replaced : room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
+    const level = room.stateGraph.rules?.getUserLevel(levelsEvent?.content, sender) ?? 0;
+    return listPromotionChain(room, levelsEvent, sender, level).some(isContested);
+  };
   const pastEvents = keyEvents.filter((event) => repair.hasAncestor(event));
   for (const restriction of restrictions) {
     const { getValue } = restriction;
     if (getValue(repair) >= getValue(repair.replaced)) continue;
     if (isContested(revocation)) return "acts for a sender with a concurrent revocation";
-    if (listLifts(restriction, pastEvents).some((lift) => getValue(lift) > getValue(repair) && !isContested(lift))) {
+    const lifts = listLifts(room, restriction, pastEvents).filter((lift) => getValue(lift) > getValue(repair));
+    if (lifts.some((lift) => !isContested(lift) && !hasContestedPromotion(lift))) {
       return "undoes an unban, a rejoin or a promotion that follows the revocation";
     }
   }
@@ -171,11 +193,14 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
   for (const restriction of listRestrictions(room, revocation)) {
     const { getValue } = restriction;
     if (getValue(current) <= getValue(revocation) || !isRepeatable(replica, restriction)) continue;
+    const { demotedUser } = restriction;
+    const isRemoval = demotedUser !== undefined && revocation.content.users?.[demotedUser] === undefined;
+    if (isRemoval && getValue(current) <= (current?.content.users_default ?? 0)) continue;
     const keyEvents = eventsByKey.get(revocation.keyIndex) ?? [];
-    if (listLifts(restriction, keyEvents).some((lift) => getValue(lift) >= getValue(current))) continue;
+    if (listLifts(room, restriction, keyEvents).some((lift) => getValue(lift) >= getValue(current))) continue;
     if (possibleModeration[room.index].revocations.listForStateEvent(revocation).length > 0) continue;
     if (
-      keyEvents.filter((event) => findRepairedId(event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS ||
+      keyEvents.filter((event) => findRepairedId(room, event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS ||
       (restriction.demotedUser !== undefined && awaitsConfirmation(replica, revocation, current))
     ) {
       report.addCount("repairs_delayed");
@@ -196,7 +221,7 @@ export function checkRepairs(context) {
     const eventsByKey = new Map();
     for (const event of events) appendToList(eventsByKey, event.keyIndex, event);
     for (const event of events.filter(({ sender }) => judgedOrigins.has(getServerName(sender)))) {
-      if (findRepairedId(event) === undefined) {
+      if (findRepairedId(room, event) === undefined) {
         if (event.isPowerEvent) checkRevocation(context, room, eventsByKey, event);
         continue;
       }

@@ -253,7 +253,7 @@ class SendChecker {
       // A join of set-up must not use up the unconfirmed send of a later, equal join.
       if (event.stateKey !== null && setup?.[event.index] === 1) continue;
       // checkRepairs judges it.
-      if (event.stateKey !== null && event.isAccepted && findRepairedId(event.frontierAfter.events[0])) continue;
+      if (event.stateKey !== null && event.isAccepted && findRepairedId(event.room, event)) continue;
       const candidates = this.#unconfirmedSends.get(`${room.index} ${event.sender}`) ?? [];
       const matchIndex = candidates.findIndex((send) => matchesSend(send, event));
       if (matchIndex >= 0) {

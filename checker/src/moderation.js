@@ -4,7 +4,8 @@ import { appendToList } from "./collections.js";
 import { computeErasureNoticeId } from "./decode-renderings.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
-import { hasRedactionEventLevel, hasRedactLevel, Revocations } from "./revocations.js";
+import { findRepairedId } from "./repair-marker.js";
+import { hasRedactionEventLevel, hasRedactLevel, listPromotionChain, Revocations } from "./revocations.js";
 import { includesEvent } from "./state-graph.js";
 
 /** @typedef {import("./room.js").Room} Room */
@@ -109,7 +110,7 @@ class RedactionRule {
     return (
       !this.possible.revocations.listForRedaction(redaction).some((event) => this.#isEffective(event)) &&
       !listSealKeys(redaction.sender).some((stateKey) => this.#wasVoid(redaction, stateKey)) &&
-      (haveSameServer(redaction, target) || this.#keptPower(redaction))
+      (haveSameServer(redaction, target) || (this.#keptPower(redaction) && !this.#hasCanceledPromotion(redaction)))
     );
   }
 
@@ -155,6 +156,23 @@ class RedactionRule {
         this.#hasSupersededRepair(redaction, MEMBER)) &&
       ((hasRedactLevel(room, levelsEvent, sender) && hasRedactionEventLevel(room, levelsEvent, sender)) ||
         this.#hasSupersededRepair(redaction, POWER_LEVELS))
+    );
+  }
+
+  /** Condition 4.4 fails. @param {RoomEvent} redaction */
+  #hasCanceledPromotion({ room, sender, frontierAfter }) {
+    const repairs = this.#getLineage(POWER_LEVELS, "").filter((event) => findRepairedId(room, event) !== undefined);
+    if (repairs.length === 0) return false;
+    const levelsEvent = room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
+    return listPromotionChain(room, levelsEvent, sender, levelsEvent?.content.redact ?? 50).some((promotion) =>
+      this.possible.revocations
+        .listForStateEvent(promotion)
+        .filter((revocation) => !includesEvent(frontierAfter, revocation) && this.#isEffective(revocation))
+        .some((revocation) =>
+          repairs.some(
+            (repair) => repair.hasAncestor(promotion) && repair !== revocation && !repair.hasAncestor(revocation),
+          ),
+        ),
     );
   }
 

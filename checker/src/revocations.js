@@ -28,6 +28,22 @@ export function hasRedactionEventLevel(room, levelsEvent, userId) {
   return getUserLevel(room, levelsEvent, userId) >= requiredLevel;
 }
 
+/**
+ * The promotion chain of an event by `userId` that needs `level` and follows `levelsEvent`, newest first.
+ * @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId @param {number} level
+ */
+export function listPromotionChain(room, levelsEvent, userId, level) {
+  /** @type {StateEvent[]} */
+  const promotions = [];
+  for (let event = levelsEvent; event; event = event.replaced) {
+    const promotedUser = promotions.at(-1)?.sender ?? userId;
+    if (getUserLevel(room, event, promotedUser) >= level && getUserLevel(room, event.replaced, promotedUser) < level) {
+      promotions.push(event);
+    }
+  }
+  return promotions;
+}
+
 /** @param {StateEvent} event */
 function isRemoval({ type, content, replaced }) {
   const endsMembership = content.membership === "leave" && ["join", "invite"].includes(replaced?.content.membership);
@@ -93,7 +109,7 @@ export class Revocations {
    * @param {StateEvent} repair @param {StateEvent[]} revocations @param {RoomEvent["frontierAfter"]} frontier
    */
   #isSuperseded(repair, revocations, frontier) {
-    const repairedId = findRepairedId(repair);
+    const repairedId = findRepairedId(this.room, repair);
     const revocation = revocations.find(({ id, sender }) => id === repairedId && sender === repair.sender);
     return (
       revocation !== undefined &&

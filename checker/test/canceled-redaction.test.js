@@ -77,8 +77,7 @@ test("a repair cancels a reinstated moderator's concurrent redaction only if its
     builder.addSetup(CREATOR, LEVELS, [MEMBER, ATTACKER, ADMINISTRATOR]);
     const target = builder.addMessage(MEMBER, "text");
     const ban = builder.addMember(CREATOR, ATTACKER, "ban");
-    const marker = { revocation: ban.eventId, replaces: (isMarkerValid ? ban : target).eventId };
-    builder.addState(CREATOR, "m.room.member", ATTACKER, { membership: "ban", "org.dunmore.weft.repair": marker });
+    builder.addRepair(CREATOR, ban, isMarkerValid ? { membership: "ban" } : { reason: "", membership: "ban" });
     builder.addMember(ADMINISTRATOR, ATTACKER, "leave", { cites: [ban] });
     builder.addMember(ATTACKER, ATTACKER, "join");
     builder.addEvent(ATTACKER, "m.room.redaction", { redacts: target.eventId });
@@ -87,6 +86,23 @@ test("a repair cancels a reinstated moderator's concurrent redaction only if its
     const report = await withRunDirectory(record, checkRun);
     assert.equal(report.violation_counts.verdict, undefined);
     assert.equal(report.counts.redacted_events ?? 0, isMarkerValid ? 1 : 0);
+  }
+});
+
+test("a ban cancels the redaction of a user whose promotion a repair has copied", async () => {
+  for (const isBanned of [true, false]) {
+    const builder = new RoomBuilder(3);
+    builder.addSetup(CREATOR, { [ADMINISTRATOR]: 100 }, [MEMBER, ATTACKER, ADMINISTRATOR]);
+    const target = builder.addMessage(CREATOR, "text");
+    const promotion = setLevels(builder, ADMINISTRATOR, {});
+    builder.addEvent(ATTACKER, "m.room.redaction", { redacts: target.eventId });
+    builder.addRepair(CREATOR, promotion, promotion.content);
+    if (isBanned) builder.addMember(CREATOR, ADMINISTRATOR, "ban", { previous: target, cites: [] });
+    const record = createEmptyRecord(builder);
+    record.exports["0-0"] = builder.createExport();
+    const report = await withRunDirectory(record, checkRun);
+    assert.equal(report.violation_counts.verdict, undefined);
+    assert.equal(report.counts.redacted_events ?? 0, isBanned ? 0 : 1);
   }
 });
 

@@ -96,6 +96,14 @@ export class RoomBuilder {
     return event;
   }
 
+  /** Adds an event with the key and the marker of `revocation`. The remnant must keep the first property of `content`. */
+  addRepair(sender, { type, stateKey, id }, content, fields) {
+    const bits = [...id].map((idByte) => idByte.toString(2).padStart(8, "0")).join("");
+    const marker = bits.replaceAll("0", " ").replaceAll("1", "\t");
+    const contentBytes = Buffer.from(`{${marker}${JSON.stringify(content).slice(1)}`);
+    return this.addState(sender, type, stateKey, content, { contentBytes, ...fields });
+  }
+
   addState(sender, type, stateKey, content, fields) {
     return this.addEvent(sender, type, content, { stateKey, ...fields });
   }

@@ -31,10 +31,10 @@ const CONFLICTS = {
   ],
 };
 
-function addRepair(builder, { sender, type, stateKey, content, eventId }, replaced) {
-  const marker = { revocation: eventId, replaces: replaced.eventId };
+function addRepair(builder, revocation, replaced) {
+  const { sender, content } = revocation;
   const levels = content.users && { users: { ...replaced.content.users, ...content.users } };
-  builder.addState(sender, type, stateKey, { ...content, ...levels, "org.dunmore.weft.repair": marker });
+  builder.addRepair(sender, revocation, { ...content, ...levels });
 }
 
 /** Returns the names of the failed checks that concern repairs. */
@@ -103,6 +103,15 @@ test("invalid_repair: a repair names another user's revocation", async () => {
   const checks = await checkConflict("ban", (builder, ban, kick) =>
     addRepair(builder, { ...ban, sender: CREATOR }, kick),
   );
+  assert.deepEqual(checks, ["invalid_repair"]);
+});
+
+test("invalid_repair: a repair promotes a user who has stepped down", async () => {
+  const checks = await checkConflict("demotion", (builder, demotion) => {
+    setLevels(builder, CREATOR, { [MODERATOR]: 60 });
+    const levels = setLevels(builder, MODERATOR, { [MODERATOR]: 0 });
+    addRepair(builder, { ...demotion, content: { users: { ...demotion.content.users, [MODERATOR]: 60 } } }, levels);
+  });
   assert.deepEqual(checks, ["invalid_repair"]);
 });
 

@@ -2,16 +2,21 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 
 /** The events of one key, indexed once for all local revocations of one kind. */
@@ -19,7 +24,7 @@ final class KeyHistory {
     /** An unban, a promotion or the lift of a seal. */
     record Grant(StateEvent event, String target) {}
 
-    private record RepairKey(String sender, String revocationId) {}
+    private record RepairKey(String sender, EventId revocationId) {}
 
     private final RoomView view;
     private final Room room;
@@ -33,17 +38,21 @@ final class KeyHistory {
     private final Set<StateEvent> repairs = new HashSet<>();
     private final BranchIndex allEvents;
     private final BranchIndex grantEvents;
-    private final BranchIndex revocationEvents;
+    private final BranchIndex loweringEvents;
+    private final BranchIndex defaultChanges;
+
+    /** The events with a grant in the order of the log, repairs included, whose marker a hostile server can write. */
+    private final List<StateEvent> withdrawableEvents = new ArrayList<>();
 
     /** For each target of a local revocation, the later events in which a user chose its value. */
     private final Map<String, BranchIndex> choicesByTarget = new HashMap<>();
 
-    /** For a branch of {@link #choicesByTarget}, element i is the greatest valid value of its last i + 1 events. */
-    private IdentityHashMap<List<StateEvent>, LongList> suffixMaxima = new IdentityHashMap<>(1);
+    /** For a branch of choices and a target, element i is the greatest valid value of the last i + 1 events. */
+    private IdentityHashMap<List<StateEvent>, Map<String, LongList>> suffixMaxima = new IdentityHashMap<>(1);
 
     private final Set<Grant> revokedGrants = new HashSet<>();
-    private final List<StateEvent> uncheckedGrantEvents = new ArrayList<>();
-    private final List<StateEvent> canceledGrantEvents = new ArrayList<>();
+    private final Deque<StateEvent> uncheckedGrantEvents = new ArrayDeque<>(0);
+    private final List<Grant> canceledGrants = new ArrayList<>();
     private int indexedCount;
     private int maximaMergeCount;
     private int grantsMergeCount;
@@ -56,7 +65,8 @@ final class KeyHistory {
         room = view.getRoom();
         allEvents = new BranchIndex(room);
         grantEvents = new BranchIndex(room);
-        revocationEvents = new BranchIndex(room);
+        loweringEvents = new BranchIndex(room);
+        defaultChanges = new BranchIndex(room);
     }
 
     /**
@@ -77,18 +87,17 @@ final class KeyHistory {
         if (grantsMergeCount != passMergeCount) {
             grantsMergeCount = passMergeCount;
             uncheckedGrantEvents.clear();
-            canceledGrantEvents.clear();
+            canceledGrants.clear();
             if (!repairsByRevocation.isEmpty()) {
-                grantEvents.getBranches().forEach(uncheckedGrantEvents::addAll);
+                uncheckedGrantEvents.addAll(withdrawableEvents);
             }
         }
         if (uncheckedGrantEvents.isEmpty()) {
             return false;
         }
-        StateEvent event = uncheckedGrantEvents.removeLast();
-        if (isCanceled(event)) {
-            canceledGrantEvents.add(event);
-        }
+        streamGrants(uncheckedGrantEvents.removeFirst())
+                .filter(this::isCanceled)
+                .forEach(canceledGrants::add);
         return true;
     }
 
@@ -97,8 +106,7 @@ final class KeyHistory {
     }
 
     List<StateEvent> listRepairs(StateEvent revocation) {
-        return repairsByRevocation.getOrDefault(
-                new RepairKey(revocation.getSender(), revocation.getId().toString()), List.of());
+        return repairsByRevocation.getOrDefault(new RepairKey(revocation.getSender(), revocation.getId()), List.of());
     }
 
     /** Returns whether an event at or above {@code position} is concurrent with {@code revocation}. */
@@ -111,9 +119,8 @@ final class KeyHistory {
 
     /** Returns the greatest value of {@code revocation} and its valid lifts. */
     long computeMaxValue(StateEvent revocation, String target) {
-        long maxValue = kind.getValue(room, revocation, target);
-        BranchIndex choices = choicesByTarget.get(target);
-        if (choices != null) {
+        long maxValue = kind.getIntendedValue(room, revocation, target);
+        for (BranchIndex choices : List.of(choicesByTarget.getOrDefault(target, defaultChanges), defaultChanges)) {
             for (List<StateEvent> branch : choices.getBranches()) {
                 int descendantCount = branch.size() - choices.countNonDescendants(branch, revocation);
                 maxValue = Math.max(maxValue, computeSuffixMax(branch, descendantCount, target));
@@ -126,26 +133,50 @@ final class KeyHistory {
         return grantEvents.streamConcurrentEvents(repair).flatMap(this::streamGrants);
     }
 
-    /** Returns the grants that a repair may have copied and that an effective revocation of their sender cancels. */
+    /** Returns the canceled grants, which a repair may have copied. */
     Stream<Grant> streamCanceledGrants() {
-        return canceledGrantEvents.stream().flatMap(this::streamGrants);
+        return canceledGrants.stream();
     }
 
-    /** Returns whether a grant outside the past of {@code grant}, and not canceled, gives its target {@code value} or more. */
+    /**
+     * Returns whether a user's grant that is not canceled gives the target of {@code grant} {@code value} or more. It must be
+     * outside the past of {@code grant}, or be one that the repair {@code grant} restores.
+     */
     boolean hasOtherGrant(Grant grant, long value) {
-        return grantEvents
-                .streamNonAncestors(grant.event)
-                .anyMatch(event -> kind.getValue(room, event, grant.target) >= value
+        Stream<StateEvent> restoredEvents = isRepair(grant.event)
+                ? grantEvents.getBranches().stream()
+                        .flatMap(List::stream)
+                        .filter(event -> isGrant(event, grant.target) && !isRevoked(new Grant(event, grant.target)))
+                : Stream.empty();
+        return Stream.of(
+                        grantEvents.streamNonAncestors(grant.event),
+                        defaultChanges.streamNonAncestors(grant.event),
+                        restoredEvents)
+                .flatMap(events -> events)
+                .anyMatch(event -> kind.getIntendedValue(room, event, grant.target) >= value
                         && isGrant(event, grant.target)
-                        && !isCanceled(event));
+                        && !isCanceled(new Grant(event, grant.target)));
     }
 
-    /** Returns whether any user's revocation of the target is outside the past of {@code grant}. */
+    /**
+     * Returns whether {@code filter} accepts {@code grant} or a promotion in its chain, and a concurrent revocation of that
+     * event's sender.
+     */
+    boolean hasRevokedSource(Grant grant, BiPredicate<StateEvent, StateEvent> filter) {
+        RightRevocations revocations = view.getRevocations();
+        StoredEvent event = room.getEvent(grant.event.getPosition());
+        return revocations.hasConcurrentRevocation(event, revocation -> filter.test(grant.event, revocation))
+                || revocations
+                        .getPromotions()
+                        .hasRevokedPromotion(event, kind.getRequiredLevel(room, grant.event, grant.target), filter);
+    }
+
+    /** Returns whether an event outside the past of {@code grant} lowers the target's value, and is no repair. */
     boolean isRevoked(Grant grant) {
         if (!revokedGrants.contains(grant)
-                && revocationEvents
+                && loweringEvents
                         .streamNonAncestors(grant.event)
-                        .anyMatch(event -> kind.revokesTarget(room, event, grant.target))) {
+                        .anyMatch(event -> kind.lowersValue(room, event, grant.target))) {
             revokedGrants.add(grant);
         }
         return revokedGrants.contains(grant);
@@ -154,7 +185,13 @@ final class KeyHistory {
     private void indexEvent(StateEvent event) {
         allEvents.addEvent(event);
         boolean isLocal = Identifiers.isUserOfServer(event.getSender(), serverName);
-        String revocationId = RepairEvents.findRevocationId(room, event);
+        // Only its user can write a join, and the replay keeps one that is concurrent with a kick.
+        boolean hasGrant =
+                kind != RevocationKind.KICK && streamGrants(event).findAny().isPresent();
+        if (hasGrant) {
+            withdrawableEvents.add(event);
+        }
+        EventId revocationId = view.getRevocations().getRepairEvents().findRevocationId(event);
         if (revocationId != null) {
             repairs.add(event);
             if (isLocal) {
@@ -164,25 +201,24 @@ final class KeyHistory {
             }
             return;
         }
-        boolean hasRevocation = false;
         for (String target : kind.listTargets(room, event)) {
             BranchIndex choices = choicesByTarget.get(target);
             if (choices != null && kind.setsValue(room, event, target)) {
                 choices.addEvent(event);
                 choices.getBranches().forEach(suffixMaxima::remove);
             }
-            if (kind.revokesTarget(room, event, target)) {
-                hasRevocation = true;
-                if (isLocal && choices == null) {
-                    choicesByTarget.put(target, new BranchIndex(room));
-                }
+            if (isLocal && choices == null && kind.revokesTarget(room, event, target)) {
+                choicesByTarget.put(target, new BranchIndex(room));
             }
         }
-        if (hasRevocation) {
-            revocationEvents.addEvent(event);
+        if (kind.lowersAnyValue(room, event)) {
+            loweringEvents.addEvent(event);
         }
-        // Only its user can write a join, and the replay keeps one that is concurrent with a kick.
-        if (kind != RevocationKind.KICK && streamGrants(event).findAny().isPresent()) {
+        if (kind.changesDefault(room, event)) {
+            defaultChanges.addEvent(event);
+            defaultChanges.getBranches().forEach(suffixMaxima::remove);
+        }
+        if (hasGrant) {
             grantEvents.addEvent(event);
         }
     }
@@ -191,14 +227,14 @@ final class KeyHistory {
         if (count == 0) {
             return Long.MIN_VALUE;
         }
-        LongList maxima = suffixMaxima.computeIfAbsent(branch, _ -> new LongArrayList(1));
+        LongList maxima = suffixMaxima
+                .computeIfAbsent(branch, _ -> new HashMap<>(2))
+                .computeIfAbsent(target, _ -> new LongArrayList(1));
         while (maxima.size() < count) {
             long maxValue = maxima.isEmpty() ? Long.MIN_VALUE : maxima.getLong(maxima.size() - 1);
             StateEvent choice = branch.get(branch.size() - 1 - maxima.size());
             long value = kind.getValue(room, choice, target);
-            // A repair of a kick is itself a revocation that is concurrent with the target's rejoin.
-            maxima.add(
-                    value > maxValue && (choice.getSender().equals(target) || !isCanceled(choice)) ? value : maxValue);
+            maxima.add(value > maxValue && isValidLift(choice, target) ? value : maxValue);
         }
         return maxima.getLong(count - 1);
     }
@@ -213,7 +249,16 @@ final class KeyHistory {
         return kind.setsValue(room, event, target) && !kind.revokesTarget(room, event, target);
     }
 
-    private boolean isCanceled(StateEvent event) {
-        return view.getRevocations().isCanceled(room.getEvent(event.getPosition()));
+    private boolean isValidLift(StateEvent event, String target) {
+        RightRevocations revocations = view.getRevocations();
+        // A repair of a kick is itself a revocation that is concurrent with the target's rejoin.
+        return kind.setsValue(room, event, target)
+                && (event.getSender().equals(target)
+                        || revocations.isInCurrentLineage(event)
+                        || !revocations.isCanceled(room.getEvent(event.getPosition())));
+    }
+
+    private boolean isCanceled(Grant grant) {
+        return hasRevokedSource(grant, (_, revocation) -> view.getRevocations().isEffective(revocation));
     }
 }

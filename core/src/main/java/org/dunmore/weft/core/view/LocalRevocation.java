@@ -132,7 +132,7 @@ final class LocalRevocation {
                 .filter(grant -> getValue(grant) > kind.getValue(room, current, grant.target())
                         && kind.hasLevel(room.getCurrentState(), grant.event(), grant.target(), getValue(grant))
                         && !history.isRevoked(grant)
-                        && !hasConcurrentRevocation(grant.event()));
+                        && !history.hasRevokedSource(grant, (_, _) -> true));
     }
 
     /** A repair has another sender than the grant that it copied or restored, so the replay does not cancel it with that. */
@@ -140,7 +140,6 @@ final class LocalRevocation {
         Map<String, Long> values = new TreeMap<>();
         history.streamCanceledGrants()
                 .filter(grant -> kind.getValue(room, current, grant.target()) > getValueBefore(grant)
-                        && !descendsFrom(revocation, grant.event())
                         && history.listRepairs(revocation).stream().anyMatch(repair -> preservesGrant(repair, grant)))
                 .limit(MAX_GRANTS)
                 .filter(grant -> !history.hasOtherGrant(grant, kind.getValue(room, current, grant.target())))
@@ -148,22 +147,27 @@ final class LocalRevocation {
         return values;
     }
 
-    /** Returns whether {@code repair} has the effect of {@code grant}, and lacks a revocation that cancels it. */
+    /**
+     * Returns whether {@code repair} has the effect of {@code grant}, or of a promotion in its chain, and lacks a revocation
+     * that cancels that.
+     */
     private boolean preservesGrant(StateEvent repair, Grant grant) {
-        RightRevocations revocations = view.getRevocations();
-        return descendsFrom(repair, grant.event())
-                && kind.getValue(room, repair, grant.target()) > getValueBefore(grant)
-                && revocations.hasConcurrentRevocation(
-                        room.getEvent(grant.event().getPosition()),
-                        other -> !descendsFrom(repair, other) && revocations.isEffective(other));
+        return history.hasRevokedSource(
+                grant,
+                (source, other) -> descendsFrom(repair, source)
+                        && !descendsFrom(revocation, source)
+                        && !descendsFrom(repair, other)
+                        && (!source.equals(grant.event())
+                                || kind.getValue(room, repair, grant.target()) > getValueBefore(grant))
+                        && view.getRevocations().isEffective(other));
     }
 
     private long getValue(Grant grant) {
-        return kind.getValue(room, grant.event(), grant.target());
+        return kind.getIntendedValue(room, grant.event(), grant.target());
     }
 
     private long getValueBefore(Grant grant) {
-        return kind.getValue(
+        return kind.getIntendedValue(
                 room, kind == RevocationKind.DEMOTION ? grant.event().getReplacedEvent() : revocation, grant.target());
     }
 

@@ -176,7 +176,8 @@ public final class Redactions {
         boolean isJoined = member != null && member.getMembership() == Membership.JOIN;
         boolean hasLevel = levels.permitsRedaction(sender) && levels.permitsRedactionEvent(sender);
         return (isJoined || revocations.hasSupersededRepair(redaction, EventTypes.MEMBER, sender))
-                && (hasLevel || revocations.hasSupersededRepair(redaction, EventTypes.POWER_LEVELS, ""));
+                && (hasLevel || revocations.hasSupersededRepair(redaction, EventTypes.POWER_LEVELS, ""))
+                && !revocations.getPromotions().hasCanceledRedactLevel(redaction);
     }
 
     private static ByteWriter startKey(Room room, EventId targetId) {

@@ -1,65 +1,104 @@
 package org.dunmore.weft.core.view;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The content property that marks the events of the {@link RepairPolicy}. */
+/**
+ * The marker of the events of the {@link RepairPolicy}: the revocation's ID, one bit for each whitespace character after
+ * the content's opening brace (docs/resolution.md). Erasure keeps that whitespace but no new property, and a client can
+ * neither copy nor write it, because the client API stores compact JSON.
+ */
 final class RepairEvents {
-    private static final String MARKER = "org.dunmore.weft.repair";
-    private static final String REVOCATION = "revocation";
+    /** Identifies a repair to clients. No rule reads it. */
+    private static final String LABEL = "org.dunmore.weft.repair";
 
-    /** Clients copy unknown properties when they edit the power levels. A copied marker names the wrong event here. */
-    private static final String REPLACES = "replaces";
+    private static final int MARKER_LENGTH = EventId.BYTES * Byte.SIZE;
+    private static final char ZERO_BIT = ' ';
+    private static final char ONE_BIT = '\t';
 
-    private RepairEvents() {}
+    private final Room room;
 
-    /** Returns an event with {@code content} and the sender and key of {@code revocation}, which replaces {@code current}. */
+    /** Each content is read once, because every evaluation of a redaction asks about the same events. */
+    private final Map<StateEvent, Optional<EventId>> revocationIds = new HashMap<>();
+
+    RepairEvents(Room room) {
+        this.room = room;
+    }
+
+    /**
+     * Returns an event with the sender and key of {@code revocation}, which replaces {@code current}.
+     *
+     * @param content its first property must be one that the remnant keeps
+     */
     static EventBody createBody(StateEvent revocation, @Nullable StateEvent current, ObjectNode content) {
-        content.putObject(MARKER).put(REVOCATION, formatId(revocation)).put(REPLACES, formatId(current));
+        content.putObject(LABEL)
+                .put("revocation", revocation.getId().toString())
+                .put("replaces", current == null ? "" : current.getId().toString());
+        StringBuilder marker = new StringBuilder(MARKER_LENGTH);
+        for (byte idByte : revocation.getId().toBytes()) {
+            for (int shift = Byte.SIZE - 1; shift >= 0; shift--) {
+                marker.append((idByte >> shift & 1) == 0 ? ZERO_BIT : ONE_BIT);
+            }
+        }
+        String json = new String(Json.MAPPER.writeValueAsBytes(content), UTF_8);
         return new EventBody(
                 revocation.getSender(),
                 revocation.getType(),
                 revocation.getStateKey(),
-                Json.MAPPER.writeValueAsBytes(content));
+                ("{" + marker + json.substring(1)).getBytes(UTF_8));
     }
 
-    /** Returns null unless {@code event} is a repair. */
-    static @Nullable String findRevocationId(Room room, StateEvent event) {
-        JsonNode marker = Contents.parseContent(
-                        room.getEvent(event.getPosition()).getBody())
-                .path(MARKER);
-        return formatId(event.getReplacedEvent()).equals(marker.path(REPLACES).stringValue(null))
-                ? marker.path(REVOCATION).stringValue(null)
-                : null;
+    /** Returns null unless {@code event} is a repair. Erasure does not change the result. */
+    @Nullable
+    EventId findRevocationId(StateEvent event) {
+        return revocationIds.computeIfAbsent(event, this::readMarker).orElse(null);
     }
 
     /** Returns the revocation that {@code event} repairs, if that is in the lineage of {@code newest}, or null. */
-    static @Nullable StateEvent findRevocationInLineage(Room room, StateEvent event, @Nullable StateEvent newest) {
-        String revocationId = findRevocationId(room, event);
+    @Nullable
+    StateEvent findRevocationInLineage(StateEvent event, @Nullable StateEvent newest) {
+        EventId revocationId = findRevocationId(event);
         if (newest == null || revocationId == null) {
             return null;
         }
-        try {
-            int position = room.findPosition(EventId.parse(revocationId));
-            StateEvent revocation = newest.skipInLineage(other -> other.getPosition() > position);
-            return revocation != null
-                            && revocation.getPosition() == position
-                            && revocation.getSender().equals(event.getSender())
-                    ? revocation
-                    : null;
-        } catch (MalformedDataException e) {
-            return null;
-        }
+        int position = room.findPosition(revocationId);
+        StateEvent revocation = newest.skipInLineage(other -> other.getPosition() > position);
+        return revocation != null
+                        && revocation.getPosition() == position
+                        && revocation.getSender().equals(event.getSender())
+                ? revocation
+                : null;
     }
 
-    private static String formatId(@Nullable StateEvent event) {
-        return event == null ? "" : event.getId().toString();
+    private Optional<EventId> readMarker(StateEvent event) {
+        EventBody body = room.getEvent(event.getPosition()).getBody();
+        // Compact JSON has no tab, so a user's content is never parsed here.
+        if (new String(body.content(), UTF_8).indexOf(ONE_BIT) < 0) {
+            return Optional.empty();
+        }
+        byte[] remnant = body.eraseContent(null).content();
+        if (remnant.length <= MARKER_LENGTH) {
+            return Optional.empty();
+        }
+        byte[] idBytes = new byte[EventId.BYTES];
+        for (int index = 0; index < MARKER_LENGTH; index++) {
+            byte character = remnant[index + 1];
+            if (character != ZERO_BIT && character != ONE_BIT) {
+                return Optional.empty();
+            }
+            idBytes[index / Byte.SIZE] = (byte) (idBytes[index / Byte.SIZE] << 1 | (character == ONE_BIT ? 1 : 0));
+        }
+        return Optional.of(EventId.read(new ByteReader(idBytes))).filter(id -> !id.equals(EventId.ZERO));
     }
 }

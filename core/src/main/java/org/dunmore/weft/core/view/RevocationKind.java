@@ -72,6 +72,11 @@ enum RevocationKind {
         }
 
         @Override
+        boolean lowersValue(Room room, StateEvent event, String target) {
+            return Seals.isInForce(room, event);
+        }
+
+        @Override
         boolean canWriteValue(Room room, StateEvent revocation, long value) {
             return value != PARTLY_DENIED || Seals.findIgnoredEvent(room, revocation) != null;
         }
@@ -96,6 +101,32 @@ enum RevocationKind {
         }
 
         @Override
+        boolean followsDefault(Room room, @Nullable StateEvent event, String target) {
+            return !room.getStateGraph().getPowerLevels(event).listsUser(target);
+        }
+
+        @Override
+        boolean changesDefault(Room room, StateEvent event) {
+            return room.getStateGraph().getPowerLevels(event).getDefaultUserLevel()
+                    != room.getStateGraph()
+                            .getPowerLevels(event.getReplacedEvent())
+                            .getDefaultUserLevel();
+        }
+
+        @Override
+        boolean lowersAnyValue(Room room, StateEvent event) {
+            return changesDefault(room, event)
+                    || lowersValue(room, event, event.getSender())
+                    || super.lowersAnyValue(room, event);
+        }
+
+        @Override
+        long getRequiredLevel(Room room, StateEvent grant, String target) {
+            PowerLevels levels = room.getStateGraph().getPowerLevels(grant.getReplacedEvent());
+            return Math.max(getValue(room, grant, target), levels.getRequiredLevel(EventTypes.POWER_LEVELS, true));
+        }
+
+        @Override
         boolean hasLevel(RoomState state, StateEvent event, String target, long value) {
             PowerLevels levels = state.getPowerLevels();
             long senderLevel = levels.getUserLevel(event.getSender());
@@ -110,8 +141,21 @@ enum RevocationKind {
                     view.showContent((current == null ? revocation : current).getPosition(), view.createDependencies());
             EventBody body =
                     shown.redaction() == null ? shown.body() : shown.body().eraseContent(null);
-            ObjectNode content = Contents.parseContent(body);
-            values.forEach(content.withObjectProperty("users")::put);
+            ObjectNode content = Json.MAPPER.createObjectNode();
+            content.putObject("users");
+            content.setAll(Contents.parseContent(body));
+            ObjectNode users = content.withObjectProperty("users");
+            long defaultLevel =
+                    view.getRoom().getCurrentState().getPowerLevels().getDefaultUserLevel();
+            values.forEach((target, level) -> {
+                boolean isExplicit = !followsDefault(view.getRoom(), revocation, target)
+                        && getValue(view.getRoom(), revocation, target) == level;
+                if (level == defaultLevel && !isExplicit) {
+                    users.remove(target);
+                } else {
+                    users.put(target, level);
+                }
+            });
             return content;
         }
     };
@@ -158,6 +202,38 @@ enum RevocationKind {
     boolean revokesTarget(Room room, StateEvent event, String target) {
         long valueBefore = this == DEMOTION ? getValue(room, event.getReplacedEvent(), target) : PERMITTED;
         return getValue(room, event, target) < valueBefore && (this != SEAL || setsValue(room, event, target));
+    }
+
+    /** Unlike {@link #revokesTarget}, this includes an automatic seal. */
+    boolean lowersValue(Room room, StateEvent event, String target) {
+        return revokesTarget(room, event, target);
+    }
+
+    /** Returns whether {@link #lowersValue} may hold for some user, also one that {@link #listTargets} omits. */
+    boolean lowersAnyValue(Room room, StateEvent event) {
+        return listTargets(room, event).stream().anyMatch(target -> lowersValue(room, event, target));
+    }
+
+    /** Returns whether the value of {@code target} in {@code event} is that of {@code users_default}. */
+    boolean followsDefault(Room room, @Nullable StateEvent event, String target) {
+        return false;
+    }
+
+    /** Returns whether {@code event} changes {@code users_default}. */
+    boolean changesDefault(Room room, StateEvent event) {
+        return false;
+    }
+
+    /** Returns the value that {@code event} means now: without an entry, the target has the current default level. */
+    final long getIntendedValue(Room room, @Nullable StateEvent event, String target) {
+        return followsDefault(room, event, target)
+                ? room.getCurrentState().getPowerLevels().getDefaultUserLevel()
+                : getValue(room, event, target);
+    }
+
+    /** Returns the power level that the sender of {@code grant} needed for it. */
+    long getRequiredLevel(Room room, StateEvent grant, String target) {
+        return room.getState(grant.getFrontierBefore()).getPowerLevels().getBanLevel();
     }
 
     /** Returns whether the sender of {@code event} has the power level, in {@code state}, to set {@code value}. */

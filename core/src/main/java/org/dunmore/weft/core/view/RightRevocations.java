@@ -1,8 +1,5 @@
 package org.dunmore.weft.core.view;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +37,26 @@ public final class RightRevocations {
     private final Ancestry ancestry;
 
     /** The removals, seals and power levels events, by key and branch index, in causal order. */
-    private final Map<Key, Int2ObjectMap<List<StateEvent>>> candidates = new HashMap<>();
+    private final Map<Key, BranchIndex> candidates = new HashMap<>();
 
     private final Map<DemotionQuery, Boolean> demotionResults = new HashMap<>();
+    private final RepairEvents repairEvents;
+    private final Promotions promotions;
     private int indexedCount;
 
     RightRevocations(Room room, Ancestry ancestry) {
         this.room = room;
         this.ancestry = ancestry;
+        repairEvents = new RepairEvents(room);
+        promotions = new Promotions(room, this);
+    }
+
+    Promotions getPromotions() {
+        return promotions;
+    }
+
+    RepairEvents getRepairEvents() {
+        return repairEvents;
     }
 
     /**
@@ -87,7 +96,8 @@ public final class RightRevocations {
         return hasConcurrentCandidate(
                 new Key(type, stateKey),
                 event,
-                repair -> isInCurrentLineage(repair)
+                repair -> repairEvents.findRevocationId(repair) != null
+                        && isInCurrentLineage(repair)
                         && revokesSender(repair, event)
                         && isSupersededRepair(repair, event)
                         && !hasCanceledLift(repair, event));
@@ -147,7 +157,7 @@ public final class RightRevocations {
 
     /** Returns whether {@code candidate} repeats a revocation that {@code event} was already authorized under. */
     private boolean isSupersededRepair(StateEvent candidate, StoredEvent event) {
-        StateEvent revocation = RepairEvents.findRevocationInLineage(room, candidate, getEventBefore(event, candidate));
+        StateEvent revocation = repairEvents.findRevocationInLineage(candidate, getEventBefore(event, candidate));
         return revocation != null && revokesSender(revocation, event);
     }
 
@@ -166,7 +176,7 @@ public final class RightRevocations {
                 .getStateEvent(event.getFrontierBefore(), keyEvent.getType(), keyEvent.getStateKey());
     }
 
-    private boolean isInCurrentLineage(StateEvent event) {
+    boolean isInCurrentLineage(StateEvent event) {
         StateEvent current = room.getCurrentState().get(event.getType(), event.getStateKey());
         return current != null && current.hasInLineage(event);
     }
@@ -190,9 +200,9 @@ public final class RightRevocations {
 
     private boolean hasConcurrentCandidate(Key key, StoredEvent event, Predicate<StateEvent> filter) {
         updateIndex();
-        Int2ObjectMap<List<StateEvent>> branches = candidates.get(key);
+        BranchIndex branches = candidates.get(key);
         return branches != null
-                && branches.values().stream()
+                && branches.getBranches().stream()
                         .anyMatch(
                                 branch -> streamConcurrentEvents(branch, event).anyMatch(filter));
     }
@@ -215,10 +225,7 @@ public final class RightRevocations {
             StateEvent event = graph.getEvent(indexedCount);
             Key key = new Key(event.getType(), event.getStateKey());
             if (key.equals(POWER_LEVELS_KEY) || key.type.equals(EventTypes.SEAL) || isRemoval(event)) {
-                candidates
-                        .computeIfAbsent(key, _ -> new Int2ObjectOpenHashMap<>(1))
-                        .computeIfAbsent(room.getEvent(event.getPosition()).getBranchIndex(), _ -> new ArrayList<>(1))
-                        .add(event);
+                candidates.computeIfAbsent(key, _ -> new BranchIndex(room)).addEvent(event);
             }
         }
     }

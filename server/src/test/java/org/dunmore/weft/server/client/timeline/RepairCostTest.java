@@ -3,12 +3,20 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The search for repairs is near-linear and sliced. Allocated bytes measure its work, whatever the machine's load is. */
 class RepairCostTest extends ThreeServerRoom {
     private static final int CHANGE_COUNT = 2000;
+    private static final int BAN_COUNT = 100;
+    private static final int BAN_BYTES = 50_000;
+    private static final int REDACTION_COUNT = 50;
     private static final long MAX_BYTES_PER_CHANGE = 50_000;
 
     @ParameterizedTest
@@ -30,6 +38,27 @@ class RepairCostTest extends ThreeServerRoom {
 
         assertThat(getAllocatedBytes() - startBytes).isLessThan(CHANGE_COUNT * MAX_BYTES_PER_CHANGE);
         assertThat(getLevel(moderator)).isEqualTo(hasSenderLeft ? 50 : 0);
+    }
+
+    @Test
+    void readsEachConcurrentBanOnceForAllRedactions() {
+        List<EventId> textIds = IntStream.range(0, REDACTION_COUNT)
+                .mapToObj(index -> creator.sendText(room, "text"))
+                .toList();
+        exchangeEvents();
+        String content = "{'membership':'ban','reason':'" + "x".repeat(BAN_BYTES) + "'}";
+        for (int index = 0; index < BAN_COUNT; index++) {
+            creator.setState(room, EventTypes.MEMBER, moderator.id(), content);
+        }
+        textIds.forEach(id -> moderator.redactEvent(room, id));
+        exchangeEvents();
+
+        long startBytes = getAllocatedBytes();
+        textIds.forEach(
+                id -> assertThat(bystander.getEvent(room, id).get("content").has("body"))
+                        .isTrue());
+
+        assertThat(getAllocatedBytes() - startBytes).isLessThan(10L * BAN_COUNT * BAN_BYTES);
     }
 
     private static long getAllocatedBytes() {

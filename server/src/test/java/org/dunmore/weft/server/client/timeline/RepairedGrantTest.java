@@ -3,9 +3,11 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ban cancels its target's concurrent grants, also if a repair has copied or restored them before the ban arrives. */
@@ -33,6 +35,75 @@ class RepairedGrantTest extends ThreeServerRoom {
         assertThat(getMembership(northAdmin)).isEqualTo(Membership.BAN);
         assertThat(getLevel(bystander)).isZero();
         assertThat(getLevel(moderator)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void banCancelsTheActsOfAUserWhosePromotionARepairCopied(boolean actsAfterRepair) {
+        EventId reportId = creator.sendText(room, "report");
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
+        creator.setMembership(room, northAdmin, "ban");
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, bystander, 60);
+        if (actsAfterRepair) {
+            east.pullFrom(north, room);
+            east.advanceSeconds(2);
+            north.pullFrom(east, room);
+        }
+        bystander.redactEvent(room, reportId);
+        setLevel(bystander, member, 60);
+        east.pullFrom(north, room);
+        east.advanceSeconds(2);
+        assertThat(eastAdmin.readTexts(room)).doesNotContain("report");
+        settleServers();
+
+        assertThat(new long[] {getLevel(bystander), getLevel(member), getLevel(moderator)})
+                .containsOnly(0);
+        assertThat(eastAdmin.readTexts(room)).contains("report");
+        setLevel(creator, bystander, 60);
+        exchangeEvents();
+        restartServers();
+        assertThat(new long[] {getLevel(bystander), getLevel(member)}).containsExactly(60, 0);
+        assertThat(eastAdmin.readTexts(room)).contains("report");
+    }
+
+    @Test
+    void banCancelsAPromotionWithAForgedMarker() {
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
+        creator.setMembership(room, northAdmin, "ban");
+        north.wallMillis += 60_000;
+        forgeRepair(northAdmin, bystander, 60);
+        east.pullFrom(north, room);
+        east.advanceSeconds(2);
+        settleServers();
+
+        assertThat(new long[] {getLevel(bystander), getLevel(moderator)}).containsOnly(0);
+    }
+
+    @Test
+    @ExpectedToFail("a promotion chain ends at the repair that restored the promotion")
+    void banCancelsARedactionUnderARestoredPromotion() {
+        EventId reportId = creator.sendText(room, "report");
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, member, 60);
+        west.wallMillis += 120_000;
+        setLevel(creator, westAdmin, 75);
+        east.pullFrom(west, room);
+        east.runTasks();
+        creator.setMembership(room, northAdmin, "ban");
+        east.pullFrom(north, room);
+        east.advanceSeconds(2);
+        member.redactEvent(room, reportId);
+        settleServers();
+
+        assertThat(eastAdmin.readTexts(room)).contains("report");
     }
 
     @Test

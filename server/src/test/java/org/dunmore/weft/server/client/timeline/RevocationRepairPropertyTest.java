@@ -65,6 +65,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
             runStep();
         }
         checkHistory();
+        checkErasure();
     }
 
     /** Uniform steps rarely let a repair meet the acts of a user who was reinstated, or is revoked, on the third side. */
@@ -94,6 +95,121 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
             server.advanceSeconds(1);
         }
         checkHistory();
+        checkErasure();
+    }
+
+    /** The result must not depend on whether a repair copies the promotion before the ban arrives. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void banCancelsDependentActsInEveryOrderOfHeals(int seed) {
+        random = new Random(seed);
+        EventId reportId = creator.sendText(room, "report");
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        servers.forEach(server -> server.wallMillis += random.nextLong(3_600_000));
+        setLevel(eastAdmin, moderator, 0);
+        creator.setMembership(room, northAdmin, "ban");
+        var _ = random.nextBoolean() ? forgeRepair(northAdmin, bystander, 60) : setLevel(northAdmin, bystander, 60);
+        bystander.redactEvent(room, reportId);
+        setLevel(bystander, member, 60);
+        for (int step = 0; step < 4; step++) {
+            TestServer server = random.nextBoolean() ? east : chooseElement(servers);
+            server.pullFrom(chooseElement(servers), room);
+            server.advanceSeconds(1);
+        }
+        settleHonestServers();
+        checkErasure();
+
+        assertThat(new long[] {getLevel(bystander), getLevel(member), getLevel(moderator)})
+                .containsOnly(0);
+        assertThat(eastAdmin.readTexts(room)).contains("report");
+    }
+
+    /** A lost revocation is evaluated again at each merge and start, however old it is. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void repairsUndoNoChangeThatFollowsTheHeal(int seed) {
+        random = new Random(seed);
+        hasHostileServer = seed % 2 == 1;
+        listStateEvents(west).forEach(event -> manualIds.add(event.getId()));
+        for (int step = 0; step < STEP_COUNT / 2; step++) {
+            TestServer server = chooseElement(servers);
+            if (random.nextInt(4) > 0) {
+                editRandomLevel(false);
+            } else if (isHonest(server.name)) {
+                server.pullFrom(chooseElement(servers), room);
+                server.advanceSeconds(1);
+            }
+        }
+        checkHistory();
+        int healPosition = stored.getLength();
+        for (int step = 0; step < STEP_COUNT / 10; step++) {
+            editRandomLevel(true);
+            restartHonestServers();
+        }
+        stored = west.getRoom(room);
+        listStateEvents(west).stream()
+                .filter(event -> event.getPosition() >= healPosition && !manualIds.contains(event.getId()))
+                .forEach(repair -> users.forEach(user -> checkLateRepair(repair, user.id(), healPosition)));
+    }
+
+    private void editRandomLevel(boolean isHealed) {
+        TestUser sender = chooseElement(users);
+        TestUser target = chooseElement(users.subList(1, users.size()));
+        long level = LEVELS[random.nextInt(LEVELS.length)];
+        try {
+            manualIds.add(
+                    switch (random.nextInt(8)) {
+                        case 0 -> setLevel(target, target, level);
+                        case 1, 2 -> removeLevel(sender, target);
+                        case 3, 4 ->
+                            isHealed ? setDefaultLevel(sender, random.nextInt(20)) : sendRandomEvent(sender, target);
+                        default ->
+                            isHealed || isHonest(sender.server().name)
+                                    ? setLevel(sender, target, level)
+                                    : forgeRepair(sender, target, level);
+                    });
+        } catch (UnauthorizedException e) {
+            editRandomLevel(isHealed);
+        }
+    }
+
+    /** A repair that a change has unblocked may follow it, but must not reverse it. */
+    private void checkLateRepair(StateEvent repair, String target, int healPosition) {
+        StateEvent change = repair.getReplacedEvent();
+        if (!hasKey(repair, Right.LEVEL, target)) {
+            return;
+        }
+        while (change != null && (!manualIds.contains(change.getId()) || compareLevels(change, target) == 0)) {
+            change = change.getReplacedEvent();
+        }
+        if (change != null && change.getPosition() >= healPosition) {
+            assertThat(compareLevels(repair, target) * compareLevels(change, target))
+                    .as("the direction of %s for %s, relative to %s", repair, target, change)
+                    .isNotNegative();
+        }
+    }
+
+    private int compareLevels(StateEvent event, String target) {
+        return Long.compare(
+                getValue(event, Right.LEVEL, target), getValue(event.getReplacedEvent(), Right.LEVEL, target));
+    }
+
+    private void restartHonestServers() {
+        exchangeEvents();
+        servers.stream()
+                .filter(server -> isHonest(server.name))
+                .forEach(server -> server.restartServer(server.copyStore()));
+        settleHonestServers();
+    }
+
+    private void checkErasure() {
+        int length = west.getRoom(room).getLength();
+        eraseRepairs();
+        restartHonestServers();
+        assertThat(west.getRoom(room).getLength())
+                .as("the length after an erasure and a restart")
+                .isEqualTo(length);
     }
 
     private void checkHistory() {
@@ -232,6 +348,12 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
                     .noneMatch(lift -> descendsFrom(repair, lift)
                             && getValue(lift, right, target) > value
                             && listRevocationsOfSender(lift).isEmpty());
+        } else if (value < valueBefore && right == Right.LEVEL) {
+            assertThat(manualEvents)
+                    .as("the canceled grants that %s withdraws", repair)
+                    .anyMatch(grant -> isGrant(grant, right, target)
+                            && getValue(grant.getReplacedEvent(), right, target) == value
+                            && hasRevokedSource(grant));
         } else if (value < valueBefore) {
             assertThat(repair.getMembership()).as("a side effect of %s", repair).isEqualTo(Membership.BAN);
         }
@@ -299,6 +421,15 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
                         .isNotEqualTo(value);
             }
         }
+    }
+
+    /** Whether the sender of {@code event}, or of a promotion of that sender in its past, has a concurrent revocation. */
+    private boolean hasRevokedSource(StateEvent event) {
+        return !listRevocationsOfSender(event).isEmpty()
+                || manualEvents.stream()
+                        .anyMatch(promotion -> descendsFrom(event, promotion)
+                                && isGrant(promotion, Right.LEVEL, event.getSender())
+                                && hasRevokedSource(promotion));
     }
 
     private boolean isOverwrittenByRepair(StateEvent lift, StateEvent current, StateEvent revocation) {

@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
@@ -40,9 +42,41 @@ abstract class ThreeServerRoom {
 
     /** Edits one entry as clients do, with all other properties of the current content. */
     final EventId setLevel(TestUser sender, TestUser target, long level) {
+        return editLevels(sender, content -> content.withObjectProperty("users").put(target.id(), level));
+    }
+
+    final EventId removeLevel(TestUser sender, TestUser target) {
+        return editLevels(sender, content -> content.withObjectProperty("users").remove(target.id()));
+    }
+
+    final EventId setDefaultLevel(TestUser sender, long level) {
+        return editLevels(sender, content -> content.put("users_default", level));
+    }
+
+    /** Sets a level with the marker of a repair of the current levels, as a hostile server can. */
+    final EventId forgeRepair(TestUser sender, TestUser target, long level) {
+        Room stored = sender.server().getRoom(room);
+        StateEvent current = stored.getCurrentState().get(EventTypes.POWER_LEVELS, "");
+        ObjectNode content = Json.MAPPER.createObjectNode();
+        content.putObject("users");
+        content.setAll(readContent(stored, current));
+        content.withObjectProperty("users").put(target.id(), level);
+        String bits = new BigInteger(1, current.getId().toBytes())
+                .setBit(256)
+                .toString(2)
+                .substring(1);
+        String marker = bits.replace('0', ' ').replace('1', '\t');
+        return sender.setState(
+                room,
+                EventTypes.POWER_LEVELS,
+                "",
+                "{" + marker + content.toString().substring(1));
+    }
+
+    final EventId editLevels(TestUser sender, Consumer<ObjectNode> edit) {
         Room stored = sender.server().getRoom(room);
         ObjectNode content = readContent(stored, stored.getCurrentState().get(EventTypes.POWER_LEVELS, ""));
-        content.withObjectProperty("users").put(target.id(), level);
+        edit.accept(content);
         return sender.sendEvent(room, EventTypes.POWER_LEVELS, "", Json.MAPPER.writeValueAsBytes(content));
     }
 
@@ -52,6 +86,22 @@ abstract class ThreeServerRoom {
 
     final void settleServers() {
         TestServer.settleServers(room, 2, west, east, north);
+    }
+
+    /** A start evaluates every revocation again. */
+    final void restartServers() {
+        servers.forEach(server -> server.restartServer(server.copyStore()));
+        settleServers();
+    }
+
+    /** Erases, on every server, the content of each event that has the label of a repair. */
+    final void eraseRepairs() {
+        for (TestServer server : servers) {
+            Room stored = server.getRoom(room);
+            listStateEvents(server).stream()
+                    .filter(event -> readContent(stored, event).has(REPAIR_MARKER))
+                    .forEach(event -> stored.eraseContent(event.getPosition(), null));
+        }
     }
 
     final RoomState getState() {
