@@ -8,4 +8,4 @@ From the recorded bugs. A merge dropped a server's only join. The one member in 
 
 **Test.** `UnreportedRoomTest.serverLearnsOfItsDroppedJoinFromAMemberThatLacksTheSignature`.
 
-**Cost.** 64 bytes for each chain at each join rule. If another kind of event drops a join, or an earlier release built the pack, the server still learns of it only from a member that has the signature ([why](read-rights.md#signatures-at-a-removal)).
+**Cost.** 64 bytes for each chain at each join rule. [Other power events](bug-dropped-join-unprovable-after-wipe.md) followed. If an earlier release built the pack, the server still learns of it only from a member that has the signature ([why](read-rights.md#signatures-at-a-removal)).

@@ -38,5 +38,5 @@ I expected failures, and 6,000 seeds had none. To see that the check can fail, I
 ## Signatures at a removal
 
 A change of timing then made `RemovalDuringCatchUpTest` fail: a kick traveled in one pack with 4,095 later messages, the pack kept only the last signature, and the only member in contact could not prove the kick.
-Keeping signatures at every state event had been rejected for its cost in a heal. `PackBuilder` now keeps them only at a leave or ban of a server that is not joined, which is rare and needs no resolution.
-The exemption remains for a join that resolution drops because of another event than a join rule, and for a kick whose past is not a prefix of the sender's log.
+Keeping signatures at every state event had been rejected for its cost in a heal. `PackBuilder` now keeps them only at a power event, at the leave of a server that is not joined, and at a join that may reopen the room. These are rare.
+The exemption remains for a join that resolution drops because of another event than a power event, and for a kick whose past is not a prefix of the sender's log.

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.jspecify.annotations.Nullable;
 
@@ -161,8 +160,8 @@ public final class PackBuilder {
         int[] externalPositions = externalSet.toIntArray();
 
         BitSet extended = new BitSet(events.size());
-        // The chains' signatures are kept at a removal, at a join rule that may drop a join, and at a join that may
-        // reopen the room, because a departed server may read that event but not the later ones.
+        // The chains' signatures are kept at an event that may end a server's join or reopen the room, because a
+        // departed server may read that event but not the later ones.
         int removalIndex = -1;
         for (int index = 0; index < events.size(); index++) {
             int previousIndex = events.get(index).getSequence() > 1
@@ -173,8 +172,7 @@ public final class PackBuilder {
             }
             if (events.get(index).isState()
                     && (room.getServers().mayBeRemoval(events.get(index))
-                            || LastServers.mayReopenRoom(room, events.get(index))
-                            || events.get(index).getBody().type().equals(EventTypes.JOIN_RULES))) {
+                            || LastServers.mayReopenRoom(room, events.get(index)))) {
                 removalIndex = index;
             }
         }

@@ -180,12 +180,18 @@ public final class RoomServers {
         return maximalEvents;
     }
 
-    /** Returns whether {@code event} is a leave or ban of a server that was not joined at the last count. It resolves no state. */
+    /**
+     * Returns whether {@code event} is a power event, which can drop a concurrent join, or the leave of a server that was not
+     * joined at the last count. It resolves no state.
+     */
     boolean mayBeRemoval(StoredEvent event) {
         EventBody body = event.getBody();
-        if (!event.isAccepted()
-                || !body.type().equals(EventTypes.MEMBER)
-                || joinedCounts.containsKey(Identifiers.getServerName(requireNonNull(body.stateKey())))) {
+        if (!event.isAccepted() || !body.type().equals(EventTypes.MEMBER)) {
+            return event.isAccepted()
+                    && (body.type().equals(EventTypes.JOIN_RULES) || body.type().equals(EventTypes.POWER_LEVELS));
+        }
+        if (body.sender().equals(body.stateKey())
+                && joinedCounts.containsKey(Identifiers.getServerName(body.sender()))) {
             return false;
         }
         ObjectNode content = Json.parseObject(body.content());
