@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** An event of server 0 drops the join of server 2 in a merge. Server 0 loses its disk and key before server 2 is told. */
 class WipedRemoverTest {
-    private enum Change {
+    enum Change {
         JOIN_RULE,
         DEMOTION_OF_INVITER,
         BAN_OF_INVITER
