@@ -30,12 +30,13 @@ final class FakeGateway implements RoomGateway {
 
     RecoveryGate recovery = new FinishedRecovery();
     int pendingEventCount;
+    List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
 
     @Override
     public List<PeerStatus> getPeerStatuses() {
-        return List.of();
+        return peerStatuses;
     }
 
     @Override

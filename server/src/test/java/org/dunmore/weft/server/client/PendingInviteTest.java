@@ -37,6 +37,24 @@ class PendingInviteTest {
     }
 
     @Test
+    void invitesThatFillAClientsListHideNoLaterOneOfAnotherServer() {
+        for (int index = 0; index < 70; index++) {
+            addRemoteInvite(index, "@flood:b.test");
+        }
+        String token = bo.get("/sync").assertOk().get("next_batch").stringValue();
+        for (int index = 70; index < 140; index++) {
+            addRemoteInvite(index, "@flood:c.test");
+        }
+        JsonNode flooded = bo.get("/sync?since=" + token).assertOk();
+        assertThat(flooded.at("/rooms/invite").propertyNames()).hasSize(4);
+
+        String roomId = addRemoteInvite(140, "@honest:d.test");
+        JsonNode response =
+                bo.get("/sync?since=" + flooded.get("next_batch").stringValue()).assertOk();
+        assertThat(response.at("/rooms/invite").propertyNames()).containsExactly(roomId);
+    }
+
+    @Test
     void deactivationDeclinesAnInviteToARoomWithoutALocalMember() {
         String roomId = amal.createRoom("{}");
         amal.changeMembership(roomId, "invite", bo.id).assertOk();

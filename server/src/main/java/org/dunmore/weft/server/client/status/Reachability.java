@@ -69,7 +69,10 @@ public final class Reachability {
         unreachableSince.replaceAll(this::getOutageStart);
         if (context.commitGate().isStorageAvailable()) {
             boolean isStarting = context.time().getMonotonicMillis() - startMillis < STARTUP_MILLIS;
-            storeChanges(unreachableSince, isStarting ? connected : reachable);
+            // A peer without a shared room may have been reached between two samples, which only resets its failures.
+            Set<String> ended = new HashSet<>(isStarting ? connected : outageStartsByServer.keySet());
+            ended.removeAll(unreachableSince.keySet());
+            storeChanges(unreachableSince, ended);
         }
         return new Sample(reachable, unreachableSince);
     }
@@ -83,13 +86,13 @@ public final class Reachability {
         return outageStartsByServer.containsKey(serverName);
     }
 
-    private void storeChanges(Map<String, Long> unreachableSince, Set<String> reachable) {
+    private void storeChanges(Map<String, Long> unreachableSince, Set<String> ended) {
         unreachableSince.forEach((name, since) -> {
             if (outageStartsByServer.putIfAbsent(name, since) == null) {
                 storedOutages.put(JsonFields.createObject().put("server", name).put("since_ts", since), name);
             }
         });
-        for (String name : reachable) {
+        for (String name : ended) {
             if (outageStartsByServer.remove(name) != null) {
                 storedOutages.delete(name);
             }

@@ -90,7 +90,8 @@ public final class StatusEndpoints {
                         .addObject()
                         .put("server", name)
                         .put("since_ts", reachability.getOutageStart(name, sinceMillis)));
-        UndeliveredInvites.addToStatus(context.gateway().listUndeliveredInvites(room.getId()), response);
+        UndeliveredInvites.addToStatus(
+                context.gateway().listUndeliveredInvites(room.getId()), room.getCurrentState(), response);
         return Response.fromJson(response);
     }
 

@@ -4,7 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite.Cause;
 import tools.jackson.databind.node.ArrayNode;
@@ -17,15 +20,17 @@ final class UndeliveredInvites {
     private UndeliveredInvites() {}
 
     /** Adds {@code invites} to {@code status}, and the servers that they have not reached to its {@code unreachable}. */
-    static void addToStatus(List<UndeliveredInvite> invites, ObjectNode status) {
+    static void addToStatus(List<UndeliveredInvite> invites, RoomState state, ObjectNode status) {
         ArrayNode listed =
                 status.put("undelivered_invite_count", invites.size()).putArray("undelivered_invites");
         Map<String, Long> sinceByServer = new LinkedHashMap<>();
         for (UndeliveredInvite invite : invites) {
             String serverName = Identifiers.getServerName(invite.userId());
             if (listed.size() < MAX_LISTED_COUNT) {
+                StateEvent member = state.get(EventTypes.MEMBER, invite.userId());
                 listed.addObject()
                         .put("user_id", invite.userId())
+                        .put("sender", member == null ? null : member.getSender())
                         .put("server", serverName)
                         .put("state", invite.cause().name().toLowerCase(Locale.ROOT))
                         .put("since_ts", invite.timestamp());

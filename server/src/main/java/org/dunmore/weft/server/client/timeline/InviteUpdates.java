@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -32,6 +32,12 @@ import org.jspecify.annotations.Nullable;
 final class InviteUpdates {
     /** Each takes 48 characters of the sync token. Further invites are sent when the user has answered others. */
     private static final int MAX_PENDING_INVITES = 64;
+
+    /** Further entries, because one server can take all of {@link #MAX_PENDING_INVITES} before another invites. */
+    private static final int RESERVED_INVITES = 16;
+
+    /** A server gets a reserved entry only while it has fewer invites than this. */
+    private static final int MAX_RESERVED_PER_SERVER = 4;
 
     private final Map<RoomId, Integer> knownInvites;
     private final Map<RoomId, Invite> invites = new LinkedHashMap<>();
@@ -96,12 +102,17 @@ final class InviteUpdates {
                 .forEachOrdered(entry -> ranksByRoom.put(
                         entry.getKey(),
                         countsByServer.merge(Identifiers.getServerName(entry.getValue().senderId), 1, Integer::sum)));
-        return ranksByRoom.entrySet().stream()
+        Set<RoomId> addedRoomIds = new HashSet<>();
+        ranksByRoom.entrySet().stream()
                 .filter(entry -> !knownInvites.containsKey(entry.getKey()))
                 .sorted(Map.Entry.comparingByValue())
-                .limit(Math.max(0, freeCount))
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
+                .forEachOrdered(entry -> {
+                    int reservedCount = entry.getValue() <= MAX_RESERVED_PER_SERVER ? RESERVED_INVITES : 0;
+                    if (addedRoomIds.size() < freeCount + reservedCount) {
+                        addedRoomIds.add(entry.getKey());
+                    }
+                });
+        return addedRoomIds;
     }
 
     /** Returns the rooms for which the client knows of an invite or knock that is no longer pending. */

@@ -120,16 +120,23 @@ final class MessageIndex {
                 IntStream.of(findTargetPosition(redaction.getBody())).filter(position -> position >= 0));
     }
 
-    /** Keeps the thread of a local user's message, which marks that thread as read and which erasure removes. */
+    /** Stores which thread, if any, a local user's message marks as read, because erasure removes that from its content. */
     void handleErasure(int position, EventBody formerBody) {
-        if (isMessageType(formerBody.type()) && Identifiers.isUserOfServer(formerBody.sender(), serverName)) {
+        if (isMessageType(formerBody.type())
+                && Identifiers.isUserOfServer(formerBody.sender(), serverName)
+                && !UnreadCount.keepsUnread(formerBody)) {
             int rootPosition = findThreadRoot(Relation.fromBody(formerBody));
-            if (rootPosition != ReadMarker.MAIN_TIMELINE) {
-                store.put(
-                        createErasedRootKey(position),
-                        new ByteWriter().writeInt(rootPosition).toByteArray());
-            }
+            store.put(
+                    createErasedRootKey(position),
+                    new ByteWriter().writeInt(rootPosition).toByteArray());
         }
+    }
+
+    /** Returns whether a local user's message marks nothing as read. That includes one that arrived without its content. */
+    boolean keepsUnread(StoredEvent event) {
+        return event.getErasure() == null
+                ? UnreadCount.keepsUnread(event.getBody())
+                : store.get(createErasedRootKey(event.getPosition())) == null;
     }
 
     /** Discards the blocks of {@code positions}. */
@@ -174,8 +181,7 @@ final class MessageIndex {
         if (isLocal) {
             int userIndex =
                     requireNonNull(room.getStateGraph().findUser(body.sender())).index();
-            boolean keepsUnread = UnreadCount.keepsUnread(event.getBody());
-            block.localSenders.put(block.length, userIndex | (keepsUnread ? MessageBlock.KEEPS_UNREAD_FLAG : 0));
+            block.localSenders.put(block.length, userIndex | (keepsUnread(event) ? MessageBlock.KEEPS_UNREAD_FLAG : 0));
         }
         if (shown.redaction() == null) {
             block.messages.set(block.length);

@@ -23,6 +23,11 @@ public record ReadMarker(int threadRoot, int position, int anchorPosition, int o
         return new ReadMarker(threadRoot, -1, -1, 0);
     }
 
+    /** Returns the marker after a receipt that covers only the log up to {@code eventPosition}. */
+    public ReadMarker advanceInLog(int eventPosition) {
+        return new ReadMarker(threadRoot, Math.max(position, eventPosition), anchorPosition, orderLength);
+    }
+
     /** Returns the marker after a receipt for the event at {@code eventPosition}; an equal one if that covers no more. */
     public ReadMarker advanceTo(RoomView view, int eventPosition) {
         Room room = view.getRoom();

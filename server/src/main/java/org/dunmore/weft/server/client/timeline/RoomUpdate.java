@@ -11,6 +11,8 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.core.view.Retractions;
 import org.jspecify.annotations.Nullable;
 
@@ -212,10 +214,13 @@ final class RoomUpdate {
 
     /**
      * Ends the timeline with the user's present member event, which may lie outside the readable range. If the timeline's
-     * filter omits that event, it ends the state.
+     * filter omits that event, it ends the state. The departure stands for a pending invite or knock: the next response
+     * reports that in its own section, so that the token records it and its end is reported too.
      */
     void addFinalMembership() {
-        int position = requireNonNull(reader.access().getMemberEvent()).getPosition();
+        StateEvent current = requireNonNull(reader.access().getMemberEvent());
+        boolean isPending = current.getMembership() == Membership.INVITE || current.getMembership() == Membership.KNOCK;
+        int position = (isPending ? requireNonNull(Memberships.findDeparture(current)) : current).getPosition();
         RenderedEvent member = reader.readStateEvent(position);
         if (!timeline.isEmpty() && timeline.getLast().position() == position) {
             timeline.removeLast();

@@ -91,6 +91,7 @@ final class SyncBatch {
         unplannedRoomNumbers =
                 registry.listChangedRooms(user, since, resendsState).iterator();
         response = new SyncResponse(new InviteUpdates(since.invites()));
+        response.isRolledBack = since.kind() == SyncToken.Kind.ROLLED_BACK;
         if (user.streamPosition > since.streamPosition()) {
             response.accountData = options.accountData()
                     .selectByType(services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));

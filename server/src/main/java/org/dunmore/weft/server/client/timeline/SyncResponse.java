@@ -27,6 +27,9 @@ final class SyncResponse {
     final InviteUpdates invites;
     List<byte[]> accountData = List.of();
 
+    /** Whether the client may hold events and rooms that the server has lost. */
+    boolean isRolledBack;
+
     /** The size of the events of the joined and left rooms. */
     int byteCount;
 
@@ -35,7 +38,8 @@ final class SyncResponse {
     }
 
     boolean isEmpty() {
-        return joinedRooms.isEmpty()
+        return !isRolledBack
+                && joinedRooms.isEmpty()
                 && leftRooms.isEmpty()
                 && closedRooms.isEmpty()
                 && invites.isEmpty()
@@ -51,6 +55,9 @@ final class SyncResponse {
                                 byteCount + byteCount / 64, hasBacklog ? MAX_BACKLOG_BUFFER_BYTES : Integer.MAX_VALUE));
         JsonOutput output = syncOutput.getJson().beginObject();
         output.writeString("next_batch", tokenText).writeEvents("account_data", accountData);
+        if (isRolledBack) {
+            output.writeBoolean("org.dunmore.weft.rolled_back", true);
+        }
         output.beginObject("device_one_time_keys_count")
                 .writeNumber("signed_curve25519", ONE_TIME_KEY_COUNT)
                 .endObject();

@@ -55,7 +55,7 @@ public final class TimelineAccess {
             if (!event.isMerge()
                     && event.getSender().equals(reader.viewer().userId())
                     && event.getType().equals(EventTypes.MESSAGE)
-                    && !UnreadCount.keepsUnread(event.getBody())
+                    && !messages.keepsUnread(event)
                     && messages.findThreadRoot(event, event.getBody()) == ReadMarker.MAIN_TIMELINE) {
                 return position;
             }

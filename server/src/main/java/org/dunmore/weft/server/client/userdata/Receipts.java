@@ -151,14 +151,21 @@ public final class Receipts {
         if (!MARKER_TYPES.contains(type)) {
             throw MatrixException.createInvalidParameterError("receiptType must be one of " + MARKER_TYPES);
         }
-        String threadId = JsonFields.parseOptionalBody(request).findString("thread_id", Identifiers.MAX_BYTES);
+        JsonFields body = JsonFields.parseOptionalBody(request);
+        String threadId = body.findString("thread_id", Identifiers.MAX_BYTES);
         if (threadId != null && (threadId.isEmpty() || type.equals(AccountData.FULLY_READ_TYPE))) {
             throw MatrixException.createInvalidParameterError(
                     "thread_id must not be empty, and must be absent for m.fully_read");
         }
         StoredEvent event =
                 RoomAccess.getVisibleEvent(views.apply(room), session.userId(), request.getPathParameter("eventId"));
-        moveMarker(room, session.userId(), type, event, threadId);
+        moveMarker(
+                room,
+                session.userId(),
+                type,
+                event,
+                threadId,
+                body.getBoolean("org.dunmore.weft.arrival_order", false));
         return Response.EMPTY_OBJECT;
     }
 
@@ -172,11 +179,18 @@ public final class Receipts {
                 eventsByType.put(type, RoomAccess.getVisibleEvent(views.apply(room), session.userId(), eventId));
             }
         }
-        eventsByType.forEach((type, event) -> moveMarker(room, session.userId(), type, event, null));
+        eventsByType.forEach((type, event) -> moveMarker(room, session.userId(), type, event, null, false));
         return Response.EMPTY_OBJECT;
     }
 
-    private void moveMarker(Room room, String userId, String type, StoredEvent event, @Nullable String threadId) {
+    /** With {@code isArrivalOrder}, a receipt covers no event that arrived after {@code event}. */
+    private void moveMarker(
+            Room room,
+            String userId,
+            String type,
+            StoredEvent event,
+            @Nullable String threadId,
+            boolean isArrivalOrder) {
         String roomId = room.getId().toString();
         if (type.equals(AccountData.FULLY_READ_TYPE)) {
             accountData.storeEntry(
@@ -197,7 +211,9 @@ public final class Receipts {
             replaced = findArchivedReceipt(room, userId, new Slot(type, threadId));
         }
         ReadMarker oldMarker = replaced == null ? ReadMarker.createEmpty(threadRoot) : replaced.marker();
-        ReadMarker marker = oldMarker.advanceTo(views.apply(room), event.getPosition());
+        ReadMarker marker = isArrivalOrder
+                ? oldMarker.advanceInLog(event.getPosition())
+                : oldMarker.advanceTo(views.apply(room), event.getPosition());
         if (!marker.equals(oldMarker)) {
             Receipt receipt = new Receipt(
                     userId, type, threadId, event.getId(), marker, time.getWallMillis(), stream.incrementAndGet());

@@ -53,6 +53,19 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(3000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureOfAnOwnMessageMarksNothingAsReadOrUnread(boolean keepsUnread) {
+        creator.sendTexts(room, "text", 5);
+        byte[] content = TestServer.toJson("{'org.dunmore.weft.keeps_unread':%s}".formatted(keepsUnread));
+        EventId own = alice.sendEvent(room, "m.room.message", null, content);
+        alice.redactEvent(room, own);
+        west.getRoom(room).eraseContent(west.getRoom(room).findPosition(own), null);
+        west.restartServer(west.store);
+
+        assertUnreadCount(keepsUnread ? 5 : 0);
+    }
+
     @Test
     void redactedAndVoidMessagesDoNotCount() {
         EventId first = creator.sendText(room, "first");

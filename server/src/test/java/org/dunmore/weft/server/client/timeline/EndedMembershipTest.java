@@ -1,0 +1,56 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What /sync tells a running client of a membership that has ended. */
+class EndedMembershipTest extends TwoServerRoom {
+    @Test
+    void leaveSectionEndsWithTheDepartureAndTheNextResponseHasTheInvite() {
+        SyncClient client = new SyncClient(alice, room);
+        creator.setMembership(room, alice, "leave");
+        creator.setMembership(room, alice, "invite");
+
+        client.syncOnce();
+        assertThat(client.section).isEqualTo("leave");
+        assertThat(client.stateByKey
+                        .get("m.room.member/" + alice.id())
+                        .at("/content/membership")
+                        .stringValue())
+                .isEqualTo("leave");
+        client.syncOnce();
+        assertThat(client.section).isEqualTo("invite");
+    }
+
+    @Test
+    void firstResponseAfterARestoreReportsTheRollback() {
+        MemoryStore backup = west.copyStore();
+        alice.sendText(room, "lost");
+        SyncClient client = new SyncClient(alice, room);
+        west.restartServer(west.store);
+        assertThat(isRolledBack(client)).isFalse();
+
+        west.restartServer(backup);
+        assertThat(isRolledBack(client)).isTrue();
+        client.syncOnce();
+        assertThat(isRolledBack(client)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("a sync token names no joined rooms, so the server cannot name a room that it lost")
+    void roomThatARestoreDestroyedEndsInTheLeaveSection() {
+        MemoryStore backup = west.copyStore();
+        SyncClient client = new SyncClient(alice, alice.createRoom());
+        west.restartServer(backup);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+    }
+
+    private boolean isRolledBack(SyncClient client) {
+        return alice.get("/sync?since=" + client.token).assertOk().has("org.dunmore.weft.rolled_back");
+    }
+}
