@@ -26,6 +26,11 @@ export class Cluster {
     execFileSync(WEFT_COMMAND, ["cluster", ...commandArguments, "--dir", this.directory]);
   }
 
+  runOperatorCommand(serverIndex, ...commandArguments) {
+    const configPath = join(this.directory, `servers/${serverIndex}/weft.toml`);
+    execFileSync(WEFT_COMMAND, [...commandArguments, "--config", configPath]);
+  }
+
   removeCluster() {
     this.runCommand("down");
     rmSync(this.directory, { recursive: true });

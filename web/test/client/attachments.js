@@ -163,3 +163,14 @@ test("with a full storage quota, a text stays in the composer and a file is refu
   await attachFile(page, "list.txt", "text/plain", Buffer.from("a"));
   await findMessage(page, "list.txt").getByText("no space left").waitFor();
 });
+
+test("an upload that is repeated because the server's disk is full says so", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Full");
+  const page = await pages.openRoom(user, "Full");
+  await page.route("**/upload?*", (route) => route.fulfill({ status: 507, json: { errcode: "M_UNKNOWN" } }));
+  await attachFile(page, "list.txt", "text/plain", Buffer.from("water"));
+  await findMessage(page, "list.txt").getByText("disk").waitFor();
+  await page.unrouteAll();
+  await waitUntil("the file is sent", async () => (await user.readBodies(roomId)).includes("list.txt"));
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, waitUntil } from "../fixture.js";
-import { confirmAction, findMessage, findPerson, pages } from "../pages.js";
+import { confirmAction, findMessage, findPerson, pages, selectRoom } from "../pages.js";
 
 function changeMembership(sender, roomId, action, target) {
   return sender.callApi("POST", `/rooms/${roomId}/${action}`, { user_id: target.id });
@@ -81,14 +81,70 @@ test("a heal that cancels a ban and an invite says so, and keeps the invitee's d
   await inviteePage.getByText("You are in no room yet.").waitFor();
 });
 
-test("a kick demotes a moderator, and one who has left can be demoted", async () => {
-  const [owner, kicked, leaver] = await pages.registerUsers(0, 0, 0);
-  const roomId = await owner.createRoom("Rights", kicked, leaver);
-  for (const user of [kicked, leaver]) await promoteUser(owner, roomId, user);
+test("a canceled join is reported after a withdrawal, to a former member, and on a page that was closed", async (context) => {
+  const [owner, member, withdrawn, former, absent] = await pages.registerUsers(0, 1, 1, 1, 1);
+  const [resident] = await pages.registerUsers(1);
+  const roomId = await owner.createRoom("Joins", member, resident, former);
+  await former.callApi("POST", `/rooms/${roomId}/leave`, {});
+  await owner.waitForMembership(roomId, former, "leave");
+  await owner.callApi("PUT", `/rooms/${roomId}/state/m.room.join_rules`, { join_rule: "invite" });
+  await changeMembership(owner, roomId, "invite", withdrawn);
+  await promoteUser(owner, roomId, member);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await changeMembership(owner, roomId, "kick", withdrawn);
+  await changeMembership(owner, roomId, "ban", member);
+  for (const user of [former, absent]) await changeMembership(member, roomId, "invite", user);
+  const joinRoom = async (user) => {
+    await user.callApi("POST", `/join/${roomId}`, {});
+    return pages.openRoom(user, "Joins");
+  };
+  const openPages = [await joinRoom(withdrawn), await joinRoom(former)];
+  const closedPage = await joinRoom(absent);
+  await closedPage.goto("about:blank");
+  pages.cluster.runCommand("heal");
+
+  for (const page of openPages) {
+    await page.locator("#removal").getByText("canceled your membership").waitFor();
+    await page.reload();
+    await page.waitForRequest(/since=/);
+    await page.locator("#removal").getByText("canceled your membership").waitFor();
+  }
+  await closedPage.goBack();
+  await closedPage.locator("#removal").getByText("no longer lists you").waitFor();
+});
+
+test("a kick is not shown as canceled if a seal hides its target's rejoin", async () => {
+  const [owner, spammer] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Rejoin", spammer);
+  await owner.callApi("PUT", `/rooms/${roomId}/state/org.dunmore.weft.seal/user:${spammer.id}`, { sealed: true });
+  await changeMembership(owner, roomId, "kick", spammer);
+  await spammer.callApi("POST", `/join/${roomId}`, {});
+  await changeMembership(owner, roomId, "ban", spammer);
+  const page = await pages.logInUser(owner);
+  await Promise.all([page.waitForResponse(/\/event\//), selectRoom(page, "Rejoin")]);
+  await page.getByText(`removed ${spammer.id}`).waitFor();
+  assert.equal(await page.getByText("Canceled by").count(), 0);
+});
+
+test("the banner of an undelivered invite needs no member event of the invitee", async () => {
+  const [owner, ...members] = await pages.registerUsers(0, 0, 0, 0, 0, 0, 0);
+  const roomId = await owner.createRoom("Banner", ...members);
+  await changeMembership(owner, roomId, "invite", { id: "@zero:mistyped.test" });
+  await owner.sendText(roomId, "please come");
+  const page = await pages.openRoom(owner, "Banner");
+  await page.locator("#undelivered-invite", { hasText: "@zero:mistyped.test" }).waitFor();
+});
+
+test("a kick or a ban demotes a moderator, and one who has left can be demoted", async () => {
+  const [owner, kicked, banned, leaver] = await pages.registerUsers(0, 0, 0, 0);
+  const roomId = await owner.createRoom("Rights", kicked, banned, leaver);
+  for (const user of [kicked, banned, leaver]) await promoteUser(owner, roomId, user);
   await leaver.callApi("POST", `/rooms/${roomId}/leave`, {});
   const page = await pages.openRoom(owner, "Rights");
   await clickButton(page, "People");
   assert.match(await confirmAction(findPerson(page, kicked), "Kick"), /ends their moderator rights/);
+  assert.match(await confirmAction(findPerson(page, banned), "Ban"), /ends their moderator rights/);
   await confirmAction(findPerson(page, leaver), "Demote");
   const { users } = await owner.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`);
   assert.deepEqual(Object.keys(users), [owner.id]);

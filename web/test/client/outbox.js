@@ -110,3 +110,20 @@ test("a link ends before the punctuation of any script", async () => {
   const page = await pages.openRoom(user, "Links");
   assert.deepEqual(await page.getByRole("link").allTextContents(), Array(texts.length).fill(url));
 });
+
+test("a refused message is shown although the sync does not list its room", async () => {
+  const [owner, user] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Forgotten", user);
+  const page = await pages.openRoom(user, "Forgotten");
+  await page.route("**/send/**", (route) => route.abort());
+  await sendText(page, "stranded");
+  await user.callApi("POST", "/logout/all", {});
+  await page.getByLabel("User name").waitFor();
+  const device = await pages.cluster.logInUser(0, user.id);
+  for (const action of ["leave", "forget"]) await device.callApi("POST", `/rooms/${roomId}/${action}`, {});
+  await page.unrouteAll();
+  await submitLogin(page, user.id, PASSWORD);
+  await page.locator("#room-list .room", { hasText: "Not sent" }).waitFor({ state: "attached" });
+  await page.goto(`${page.link.url}#${roomId}`);
+  await findMessage(page, "stranded").waitFor();
+});

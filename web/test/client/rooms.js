@@ -166,3 +166,16 @@ test("a search for rooms in a split names the server that it could not ask", asy
   await page.getByText(`No answer from ${pages.cluster.servers[1].name}`).waitFor();
   assert.equal(await page.getByText("No room found").count(), 0);
 });
+
+test("a search for rooms asks a server whose last contact failed", async () => {
+  const [user, remote] = await pages.registerUsers(0, 1);
+  await remote.callApi("POST", "/createRoom", { name: "Healed", visibility: "public" });
+  const page = await pages.logInUser(user);
+  const json = { servers: [], unreachable: [pages.cluster.servers[1].name] };
+  await page.route("**/_weft/client/v1/servers", (route) => route.fulfill({ json }));
+  await page.getByText("Join a room").click();
+  await page.getByLabel("Find public rooms").fill("healed");
+  await clickButton(page, "Search");
+  await page.locator("#directory").getByText("Healed").waitFor();
+  assert.equal(await page.getByText("No answer from").count(), 0);
+});

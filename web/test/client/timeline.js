@@ -210,3 +210,20 @@ test("offline, a message sent from far back is on the screen, and missing unread
   await selectRoom(page, "Badge");
   await page.locator("#timeline + .edge").getByText("More messages need a connection.").waitFor();
 });
+
+test("a receipt that arrives after a heal leaves the heal's messages unread", async (context) => {
+  const [colleague, user, remote] = await pages.registerUsers(0, 0, 1);
+  const roomId = await colleague.createRoom("Receipts", user, remote);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await remote.sendNumbered(roomId, "order", 5);
+  const page = await pages.openRoom(user, "Receipts");
+  await page.route("**/receipt/**", (route) => route.abort());
+  const [request] = await Promise.all([page.waitForRequest("**/receipt/**"), colleague.sendText(roomId, "any news?")]);
+  await page.goto("about:blank");
+  pages.cluster.runCommand("heal");
+  await waitUntil("the history has all messages", async () => (await colleague.readBodies(roomId)).length === 6);
+  await user.callApi("POST", request.url().split("/v3")[1], request.postDataJSON());
+  const { rooms } = await user.callApi("GET", "/sync");
+  assert.equal(rooms.join[roomId].unread_notifications.notification_count, 5);
+});

@@ -26,14 +26,16 @@ export class DirectorySearch {
   /** @type {{serverName: string, term: string, since?: string}[]} */
   remainingQueries = [];
   isRunning = true;
+  /** @type {Set<string>} the servers whose last contact failed; only a new request shows that one is back */
+  #unreachableNames = new Set();
 
   /** @param {string} text part of a room's name, topic or address, or of a server's name; empty for all rooms */
   async startSearch(text) {
     const term = text.trim().toLowerCase();
     /** @type {{servers: string[], unreachable: string[]}} */
     const { servers, unreachable } = await callApi("GET", "/_weft/client/v1/servers");
-    this.failedServerNames = unreachable;
-    const serverNames = [getServerName(ownUserId), ...servers];
+    this.#unreachableNames = new Set(unreachable);
+    const serverNames = [getServerName(ownUserId), ...servers, ...unreachable];
     const queries = serverNames.map((serverName) => ({ serverName, term: serverName.startsWith(term) ? "" : term }));
     this.remainingQueries = queries.sort((a, b) => a.term.length - b.term.length);
     await this.continueSearch();
@@ -41,6 +43,9 @@ export class DirectorySearch {
 
   async continueSearch() {
     this.isRunning = true;
+    /** @param {{serverName: string}} query */
+    const getRank = ({ serverName }) => Number(this.#unreachableNames.has(serverName));
+    this.remainingQueries.sort((a, b) => getRank(a) - getRank(b));
     const queries = this.remainingQueries.splice(0, SERVERS_PER_STEP).values();
     const runQueries = async () => {
       for (const query of queries) await this.#runQuery(query);

@@ -11,6 +11,9 @@ export class ModerationHistory {
   /** @type {Set<string>} the users whose member event was requested */
   #requestedUserIds = new Set();
   #targetTask = new Task();
+  /** @type {Map<string, MatrixEvent | undefined>} replaced state events outside the window; undefined if hidden */
+  #replacedEventsById = new Map();
+  #lineageTask = new Task();
   /** The ID of the user's own ban, if the server that wrote it reports it as lifted. */
   liftedBanId = "";
   #banTask = new Task(BAN_INTERVAL_MILLIS);
@@ -51,34 +54,48 @@ export class ModerationHistory {
     });
   }
 
+  /** Loads one event that `isCanceled` lacks to trace the current state back. */
+  startLineageRequest() {
+    const eventId = this.#room.timeline.events
+      .map((event) => this.#traceLineage(event).missingId)
+      .find((eventId) => eventId && !this.#replacedEventsById.has(eventId));
+    if (!eventId) return;
+    this.#lineageTask.startIfDue(async () => {
+      this.#replacedEventsById.set(eventId, await fetchOptional(encodePath`/rooms/${this.#room.id}/event/${eventId}`));
+    });
+  }
+
   /**
    * Returns true if state resolution has dropped `event`: the current state differs from it, and does not derive from
    * it. Returns false if that is unknown.
    * @param {MatrixEvent} event
    */
   isCanceled(event) {
+    return this.#traceLineage(event).isCanceled === true;
+  }
+
+  /**
+   * Follows the events that the current state replaced, back to the arrival of `event`, or to one that the page lacks.
+   * @param {MatrixEvent} event
+   * @returns {{isCanceled?: boolean, missingId?: string}}
+   */
+  #traceLineage(event) {
     const { state, timeline, unread, section } = this.#room;
-    if (event.state_key === undefined || (event.type !== SEAL_TYPE && !isRemoval(event))) return false;
+    if (event.state_key === undefined || (event.type !== SEAL_TYPE && !isRemoval(event))) return {};
     // The timeline can be ahead of the sync, which supplies the state.
-    if (section !== "join" || getArrivalIndex(event) > unread.lastArrival.index) return false;
+    if (section !== "join" || getArrivalIndex(event) > unread.lastArrival.index) return {};
     let current = state.getEvent(event.type, event.state_key);
-    if (!current) return this.#requestedUserIds.has(event.state_key);
+    if (!current) return { isCanceled: this.#requestedUserIds.has(event.state_key) };
     const property = event.type === SEAL_TYPE ? "sealed" : "membership";
-    if (current.content[property] === event.content[property]) return false;
-    for (;;) {
-      /** @type {string} */
+    if (current.content[property] === event.content[property]) return {};
+    while (getArrivalIndex(current) > getArrivalIndex(event)) {
+      /** @type {string | undefined} */
       const replacedId = current.unsigned?.replaces_state;
-      if (replacedId === event.event_id) return false;
-      const index = timeline.findIndex(replacedId);
-      if (index < 0) break;
-      current = timeline.events[index];
+      if (!replacedId) return { isCanceled: true };
+      current = timeline.events[timeline.findIndex(replacedId)] ?? this.#replacedEventsById.get(replacedId);
+      if (!current) return { missingId: replacedId };
     }
-    // The rest of the lineage precedes the window, unless `current` follows it.
-    return (
-      !current.unsigned?.replaces_state ||
-      timeline.findIndex(current.event_id) >= 0 ||
-      current.origin_server_ts < event.origin_server_ts
-    );
+    return { isCanceled: current.event_id !== event.event_id };
   }
 }
 

@@ -18,7 +18,7 @@ const MAX_HOLDERS_INTERVAL_MILLIS = 10_000;
  * @property {number} pending_event_count
  * @property {boolean} recovering
  * @property {{server: string, since_ts: number, invited?: boolean}[]} unreachable
- * @property {{user_id: string, state: string}[]} [undelivered_invites]
+ * @property {{user_id: string, sender: string | null, state: string}[]} [undelivered_invites]
  */
 
 /** A room's replication: unreachable servers, the progress of a catch-up, and who holds the user's messages. */

@@ -1,7 +1,7 @@
 /** @import { MatrixEvent } from "./events.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
+import { getArrivalIndex, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
 import { LateMessages } from "./late.js";
 import { ModerationHistory } from "./moderation.js";
 import { RoomNetwork } from "./network.js";
@@ -37,7 +37,7 @@ export class Room {
   historyRevision = 0;
   /** Whether state resolution has dropped the user's join. */
   isJoinCanceled = false;
-  /** Whether the room came from the cache, and no sync has confirmed it yet. */
+  /** Whether the room came from the cache or predates a restore of the server, and no sync has confirmed it yet. */
   isFromCache = false;
   /** Whether the room may differ from its entry in the cache. */
   isDirty = false;
@@ -71,6 +71,11 @@ export class Room {
     return this.state.getEvent(MEMBER_TYPE, ownUserId);
   }
 
+  /** Returns whether the user was joined when the page last knew the room, and no sync has listed it since. */
+  isMissing() {
+    return this.isFromCache && this.state.getMembership(ownUserId) === "join";
+  }
+
   /**
    * Returns why the user is out of a room of the section "leave", or undefined after their own leave or the end of an
    * invite. A room with a cause stays listed until the user dismisses it.
@@ -78,8 +83,9 @@ export class Room {
   getRemovalCause() {
     const { event_id: eventId, sender = ownUserId, content, unsigned } = this.getOwnMemberEvent() ?? {};
     const previousMembership = unsigned?.prev_content?.membership;
-    if (this.isJoinCanceled) return "canceledJoin";
     if (content?.membership === "ban") return eventId === this.moderation.liftedBanId ? "unban" : "ban";
+    if (this.isJoinCanceled) return "canceledJoin";
+    if (this.isMissing() || !eventId) return "missing";
     if (sender === ownUserId || previousMembership === "invite") return undefined;
     return previousMembership === "ban" ? "unban" : "kick";
   }
@@ -100,10 +106,14 @@ export class Room {
    * @param {Record<string, any>} update the room's part of a sync response
    */
   applySync(section, update) {
-    if (this.isFromCache) {
+    const previousMember = this.getOwnMemberEvent();
+    const isFirstUpdate = this.isFromCache;
+    if (isFirstUpdate) {
       this.historicState = this.state;
       this.state = new RoomState();
       this.unread = new UnreadTracker(this);
+      this.network = new RoomNetwork(this);
+      this.moderation = new ModerationHistory(this);
       this.isFromCache = false;
     }
     this.isDirty = true;
@@ -111,23 +121,15 @@ export class Room {
     const stateEvents = (update.invite_state ?? update.state_after)?.events ?? [];
     /** @type {MatrixEvent[]} */
     const events = update.timeline?.events ?? [];
-    // Outside a window, the server repeats the full state only after it lost data. It then reuses arrival indexes.
-    const hasLostData =
-      !update.timeline?.limited &&
-      stateEvents.some((event) => event.type === "m.room.create" && this.state.getEvent(event.type));
-    if (hasLostData) {
-      this.unread = new UnreadTracker(this);
-      this.network = new RoomNetwork(this);
-    }
-    if (hasLostData || update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
+    if (isFirstUpdate || update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
       this.historyRevision++;
       this.timeline.markStale();
       this.late.markStale();
       this.unread.markStale();
     }
-    this.membersTask.isStale ||= update.timeline?.limited === true;
+    this.membersTask.isStale ||= isFirstUpdate || update.timeline?.limited === true;
     this.state.applyEvents(stateEvents);
-    if (section === "leave") this.#applyDeparture(events);
+    if (section === "leave") this.#applyDeparture(events, previousMember);
     this.section = section;
     this.state.applyRedactions(events);
     this.historicState.applyRedactions(events);
@@ -152,11 +154,18 @@ export class Room {
   /**
    * The state of a former room ends at the departure, but its timeline ends with the user's current member event.
    * @param {MatrixEvent[]} events
+   * @param {MatrixEvent | undefined} previous the user's member event before this update
    */
-  #applyDeparture(events) {
+  #applyDeparture(events, previous) {
     this.state.applyEvents(events.filter((event) => event.type === MEMBER_TYPE && event.state_key === ownUserId));
-    const isSynthetic = this.getOwnMemberEvent()?.unsigned?.["org.dunmore.weft.synthetic"] === true;
-    this.isJoinCanceled = isSynthetic && (this.isJoinCanceled || this.section === "join");
+    const member = this.getOwnMemberEvent();
+    if (!member || !previous || member.event_id === previous.event_id) return;
+    // An event that arrived before the join, or that ends the invite, does not follow the join. Nor does a synthetic one.
+    const endsInvite = member.sender !== ownUserId && member.unsigned?.prev_content?.membership === "invite";
+    this.isJoinCanceled =
+      previous.content.membership === "join"
+        ? endsInvite || getArrivalIndex(member) < getArrivalIndex(previous)
+        : this.isJoinCanceled && getArrivalIndex(member) < 0;
   }
 
   /**

@@ -36,7 +36,15 @@ class Store {
     setInterval(notifyChange, TICK_INTERVAL_MILLIS);
     setInterval(() => this.#saveRooms(), SAVE_INTERVAL_MILLIS);
     this.uploads.resumeUploads();
-    this.sync.runLoop((response) => this.#applySync(response));
+    // Unsent messages outlast a login, and must be visible even if the sync no longer lists their room.
+    for (const { roomId } of [...this.outbox.messages, ...this.uploads.items]) {
+      if (!this.rooms.has(roomId))
+        this.rooms.set(roomId, Object.assign(new Room(roomId, "join"), { isFromCache: true }));
+    }
+    this.sync.runLoop(
+      (response) => this.#applySync(response),
+      () => this.#handleRollback(),
+    );
   }
 
   /** Returns once the rooms are known, or throws the error of the initial sync. */
@@ -112,11 +120,18 @@ class Store {
       room.unread.recordViewport();
       room.late.startLabelRequest();
       room.moderation.startTargetRequest();
+      room.moderation.startLineageRequest();
     }
     if (this.panel === "people") room.startMembersRequest();
     // The list is also loaded in advance, once the room is idle, so that it can be read without a connection.
     const isIdle = room.timeline.isCurrent() && room.network.status?.pending_event_count === 0;
     if (this.panel === "late" || isIdle) room.late.startListRequest(this.panel === "late");
+  }
+
+  /** A restored server reuses arrival indexes and may lack rooms, so each room counts as cached until a sync confirms it. */
+  #handleRollback() {
+    for (const room of this.rooms.values()) room.isFromCache = true;
+    this.hasSynced = false;
   }
 
   /** @param {Record<string, any>} response */
@@ -131,7 +146,8 @@ class Store {
     const unconfirmedRooms = this.#listUnconfirmedRooms();
     if (this.hasSynced && unconfirmedRooms.length === unconfirmedCount) {
       for (const room of unconfirmedRooms) {
-        if (room.isJoinCanceled || room.draftText || this.#hasUnsentMessages(room)) room.section = "leave";
+        if (room.isJoinCanceled || room.isMissing() || room.draftText || this.#hasUnsentMessages(room))
+          room.section = "leave";
         else this.removeRoom(room.id);
       }
     }

@@ -26,13 +26,19 @@ export class SyncLoop {
   /**
    * Returns when the session has ended.
    * @param {(response: Record<string, any>) => void} applyResponse
+   * @param {() => void} handleRollback called if the server has lost data; an initial sync follows
    */
-  async runLoop(applyResponse) {
+  async runLoop(applyResponse, handleRollback) {
     for (const type of ["offline", "online"]) addEventListener(type, () => this.#controller.abort());
     for (let since = ""; session; ) {
       let pauseMillis = 0;
       try {
         const response = await this.#fetchResponse(since);
+        if (response["org.dunmore.weft.rolled_back"]) {
+          handleRollback();
+          since = "";
+          continue;
+        }
         applyResponse(response);
         if (since && isCatchingUp(response)) pauseMillis = CATCH_UP_PAUSE_MILLIS;
         since = response.next_batch;

@@ -121,7 +121,9 @@ export class UnreadTracker {
     const receipt = this.#pendingReceipt;
     if (!receipt) return;
     this.#receiptTask.startIfDue(async () => {
-      await callApi("POST", encodePath`/rooms/${this.#room.id}/receipt/m.read.private/${receipt.eventId}`, {});
+      const path = encodePath`/rooms/${this.#room.id}/receipt/m.read.private/${receipt.eventId}`;
+      // The receipt may be delayed. It must not cover later arrivals that precede its event in the history.
+      await callApi("POST", path, { "org.dunmore.weft.arrival_order": true });
       if (this.#pendingReceipt === receipt) this.#pendingReceipt = undefined;
     });
   }

@@ -31,6 +31,8 @@ export class Upload {
   controller = new AbortController();
   sentFraction = 0;
   isRetrying = false;
+  /** @type {ApiError | undefined} the server's response to the last attempt, if that will be repeated */
+  temporaryError;
   /** @type {unknown} the cause of a permanent failure */
   error = null;
 
@@ -80,10 +82,13 @@ export class Upload {
         const maxBytes = (await callApi("GET", "/_matrix/client/v1/media/config"))["m.upload.size"];
         if (blob.size > maxBytes) throw new FileSizeError(maxBytes);
         this.controller.signal.throwIfAborted();
-        return await this.#sendRequest(blob, name);
+        const uri = await this.#sendRequest(blob, name);
+        this.temporaryError = undefined;
+        return uri;
       } catch (error) {
         if (!(error instanceof ApiError) || !error.isTemporary() || this.controller.signal.aborted) throw error;
         this.isRetrying = true;
+        this.temporaryError = error.status > 0 ? error : undefined;
         notifyChange();
         await sleepMillis(RETRY_MILLIS + (error.body.retry_after_ms ?? 0));
       }

@@ -73,6 +73,8 @@ export const ARABIC = {
   youLeft: "لم تعد في {room}.",
   youWereUnbanned: "رُفع الحظر عنك في {room}. يمكنك العودة إن كانت الغرفة عامة أو تلقيت دعوة.",
   yourJoinWasCanceled: "ألغى تغيير متعارض على خادم آخر عضويتك في {room}. اطلب دعوة جديدة.",
+  yourRoomIsMissing:
+    "لم يعد خادمك يدرجك في {room}. إن لم تكن قد غادرت من جهاز آخر، فالسبب تغيير متعارض أو فقدان بيانات على خادمك.",
   yourDraft: "نصك غير المرسل: {text}",
   reasonGiven: "السبب: {reason}",
   forgetRoom: "إزالة من قائمتي",

@@ -71,6 +71,8 @@ export const ENGLISH = {
   youWereUnbanned: "Your ban from {room} is lifted. You can join again if it is public or you are invited.",
   yourJoinWasCanceled:
     "A conflicting change on another server canceled your membership of {room}. Ask for a new invite.",
+  yourRoomIsMissing:
+    "Your server no longer lists you in {room}. Unless you left on another device, a conflicting change or a loss of data on your server caused this.",
   yourDraft: "Your unsent text: {text}",
   reasonGiven: "Reason: {reason}",
   forgetRoom: "Remove from my list",

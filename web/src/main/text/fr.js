@@ -76,6 +76,8 @@ export const FRENCH = {
     "Votre bannissement de {room} est levé. Vous pouvez revenir si le salon est public ou sur invitation.",
   yourJoinWasCanceled:
     "Une modification contradictoire sur un autre serveur a annulé votre adhésion à {room}. Demandez une nouvelle invitation.",
+  yourRoomIsMissing:
+    "Votre serveur ne vous compte plus dans {room}. Sauf si vous l’avez quitté sur un autre appareil, la cause est une modification contradictoire ou une perte de données sur votre serveur.",
   yourDraft: "Votre texte non envoyé : {text}",
   reasonGiven: "Motif : {reason}",
   forgetRoom: "Retirer de ma liste",

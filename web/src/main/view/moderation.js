@@ -25,14 +25,18 @@ export function renderUserActions(room, userId) {
   const canBan = outranksTarget && state.hasPower(ownUserId, "ban");
   const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
   const isModerator = state.hasPower(userId, "ban");
-  /** @param {"kick" | "ban" | "unban"} change */
+  /** @param {"kick" | "unban"} change */
   const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
-  /** @param {string} reason */
-  const kickUser = async (reason) => {
-    // A power level outlasts a kick, and would apply again after a join.
-    if (isModerator && canSetPower) await setModerator(room, userId, false);
-    await changeMembership(room, "kick", userId, reason);
-  };
+  /** @param {"kick" | "ban"} change */
+  const createRemoval = (change) => ({
+    warning: isModerator ? getText(canSetPower ? "kickEndsRights" : "kickKeepsRights") : undefined,
+    asksReason: true,
+    action: async (/** @type {string} */ reason) => {
+      // A power level outlasts a kick or a ban, and would apply again after a join.
+      if (isModerator && canSetPower) await setModerator(room, userId, false);
+      await changeMembership(room, change, userId, reason);
+    },
+  });
   return renderButtons(room, userId, [
     canSetPower &&
       !isModerator &&
@@ -55,21 +59,8 @@ export function renderUserActions(room, userId) {
         questionKey: "confirmWithdraw",
         action: createAction("kick"),
       },
-    canKick &&
-      membership === "join" && {
-        label: "kick",
-        questionKey: "confirmKick",
-        warning: isModerator ? getText(canSetPower ? "kickEndsRights" : "kickKeepsRights") : undefined,
-        asksReason: true,
-        action: kickUser,
-      },
-    canBan &&
-      membership !== "ban" && {
-        label: "ban",
-        questionKey: "confirmBan",
-        asksReason: true,
-        action: createAction("ban"),
-      },
+    canKick && membership === "join" && { label: "kick", questionKey: "confirmKick", ...createRemoval("kick") },
+    canBan && membership !== "ban" && { label: "ban", questionKey: "confirmBan", ...createRemoval("ban") },
     canBan && membership === "ban" && { label: "unban", questionKey: "confirmUnban", action: createAction("unban") },
     ...(canBan ? listSealActions(room, "user", userId) : []),
   ]);

@@ -1,6 +1,5 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
-import { MEMBER_TYPE } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
@@ -30,9 +29,7 @@ export function NetworkBanners({ room }) {
   if (!status) return null;
   const { server_count: count, pending_event_count: pendingCount } = status;
   const unreachable = status.unreachable.filter((entry) => !entry.invited);
-  const invite = status.undelivered_invites?.find(
-    ({ user_id: userId }) => room.state.getEvent(MEMBER_TYPE, userId)?.sender === ownUserId,
-  );
+  const invite = status.undelivered_invites?.find(({ sender }) => sender === ownUserId);
   const received = room.network.receivedCount;
   const total = received + pendingCount;
   return h(

@@ -26,6 +26,7 @@ const REMOVAL_KEYS = /** @type {const} */ ({
   unban: "youWereUnbanned",
   kick: "youWereKicked",
   canceledJoin: "yourJoinWasCanceled",
+  missing: "yourRoomIsMissing",
 });
 
 /** @param {{room: Room}} props */
@@ -76,7 +77,7 @@ function ChatPanel({ room }) {
 function RemovalNotice({ room }) {
   const { sender = ownUserId, content = {} } = room.getOwnMemberEvent() ?? {};
   const cause = room.getRemovalCause();
-  const reason = cause === "unban" ? "" : toText(content.reason);
+  const reason = cause === "ban" || cause === "kick" ? toText(content.reason) : "";
   return h(
     "div",
     { id: "removal", class: "banner error stack", role: "alert" },

@@ -104,6 +104,7 @@ export function renderUpload(upload) {
     { key: upload.id, class: "message own" },
     h("p", { class: "text", dir: "auto" }, upload.voiceMillis === undefined ? upload.name : getText("voiceNote")),
     error ? renderRefusal(error) : h("progress", { value: upload.sentFraction, "aria-label": getText("sending") }),
+    !error && upload.temporaryError && h(ErrorText, { error: upload.temporaryError }),
     h(
       "footer",
       { class: "detail" },
