@@ -28,7 +28,9 @@ function hasErasedHash(event, served) {
   if (hasEmptyKey(event, POWER_LEVELS)) {
     for (const creator of event.room.stateGraph.rules?.creators ?? []) delete stored.users?.[creator];
   }
-  return computeId(Buffer.from(JSON.stringify(stored))) === event.erasedHash;
+  // The remnant keeps the marker of a repair.
+  const opening = /^\{[ \t]*/.exec(event.content ?? "")?.[0] ?? "{";
+  return computeId(Buffer.from(opening + JSON.stringify(stored).slice(1))) === event.erasedHash;
 }
 
 /** @param {RoomEvent} event @param {unknown} served */

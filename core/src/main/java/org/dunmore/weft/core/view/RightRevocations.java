@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.view;
 
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,12 @@ public final class RightRevocations {
 
     private record DemotionQuery(StateEvent levelsEvent, String userId, boolean isRedaction) {}
 
+    /** {@code firstEvent} identifies a branch of the power levels. */
+    private record BranchQuery(StateEvent firstEvent, String userId, boolean isRedaction) {}
+
+    /** Each takes one bit for each power levels event of its branch. */
+    private static final int MAX_CACHED_BRANCH_QUERIES = 512;
+
     /** About 1 MiB. Old power levels are read from the store, and many redactions ask about the same ones. */
     private static final int MAX_CACHED_QUERIES = 16_384;
 
@@ -40,6 +48,10 @@ public final class RightRevocations {
     private final Map<Key, BranchIndex> candidates = new HashMap<>();
 
     private final Map<DemotionQuery, Boolean> demotionResults = new HashMap<>();
+
+    /** The indexes in a branch of the events that are known not to demote a user, which later searches skip. */
+    private final Map<BranchQuery, BitSet> nonDemotions = new HashMap<>();
+
     private final RepairEvents repairEvents;
     private final Promotions promotions;
     private int indexedCount;
@@ -80,12 +92,11 @@ public final class RightRevocations {
     /** {@code candidateFilter} is applied before any power levels are read, so it also gets events that revoke nothing. */
     boolean hasConcurrentRevocation(
             StoredEvent event, Predicate<StateEvent> candidateFilter, Predicate<StateEvent> filter) {
-        Predicate<StateEvent> isMatch = candidate -> candidateFilter.test(candidate)
-                && revokesSender(candidate, event)
-                && filter.test(candidate)
-                && !isSupersededRepair(candidate, event);
-        return hasConcurrentCandidate(new Key(EventTypes.MEMBER, event.getSender()), event, isMatch)
-                || hasConcurrentCandidate(POWER_LEVELS_KEY, event, isMatch);
+        Predicate<StateEvent> isMatch = revocation -> filter.test(revocation) && !isSupersededRepair(revocation, event);
+        return hasConcurrentCandidate(
+                        new Key(EventTypes.MEMBER, event.getSender()), event, candidateFilter.and(isMatch))
+                || getBranches(POWER_LEVELS_KEY).stream()
+                        .anyMatch(branch -> hasConcurrentDemotion(branch, event, candidateFilter, isMatch));
     }
 
     /**
@@ -149,10 +160,13 @@ public final class RightRevocations {
 
     /** {@code candidate} is a power levels event, or a member event of the sender of {@code event}. */
     private boolean revokesSender(StateEvent candidate, StoredEvent event) {
-        boolean isRedaction = !event.isState() && event.getType().equals(EventTypes.REDACTION);
         return candidate.getType().equals(EventTypes.MEMBER)
                 ? isRemoval(candidate)
-                : isDemotion(new DemotionQuery(candidate, event.getSender(), isRedaction));
+                : isDemotion(new DemotionQuery(candidate, event.getSender(), isRedaction(event)));
+    }
+
+    private static boolean isRedaction(StoredEvent event) {
+        return !event.isState() && event.getType().equals(EventTypes.REDACTION);
     }
 
     /** Returns whether {@code candidate} repeats a revocation that {@code event} was already authorized under. */
@@ -199,24 +213,60 @@ public final class RightRevocations {
     }
 
     private boolean hasConcurrentCandidate(Key key, StoredEvent event, Predicate<StateEvent> filter) {
+        return getBranches(key).stream()
+                .anyMatch(branch -> listConcurrentEvents(branch, countAncestors(branch, event), event).stream()
+                        .anyMatch(filter));
+    }
+
+    private boolean hasConcurrentDemotion(
+            List<StateEvent> branch,
+            StoredEvent event,
+            Predicate<StateEvent> candidateFilter,
+            Predicate<StateEvent> filter) {
+        int startIndex = countAncestors(branch, event);
+        int endIndex =
+                startIndex + listConcurrentEvents(branch, startIndex, event).size();
+        if (startIndex == endIndex) {
+            return false;
+        }
+        if (nonDemotions.size() == MAX_CACHED_BRANCH_QUERIES) {
+            nonDemotions.clear();
+        }
+        BitSet skipped = nonDemotions.computeIfAbsent(
+                new BranchQuery(branch.getFirst(), event.getSender(), isRedaction(event)), _ -> new BitSet());
+        for (int index = skipped.nextClearBit(startIndex); index < endIndex; index = skipped.nextClearBit(index + 1)) {
+            StateEvent candidate = branch.get(index);
+            if (!candidateFilter.test(candidate)) {
+                continue;
+            }
+            if (!revokesSender(candidate, event)) {
+                skipped.set(index);
+            } else if (filter.test(candidate)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Collection<List<StateEvent>> getBranches(Key key) {
         updateIndex();
-        BranchIndex branches = candidates.get(key);
-        return branches != null
-                && branches.getBranches().stream()
-                        .anyMatch(
-                                branch -> streamConcurrentEvents(branch, event).anyMatch(filter));
+        BranchIndex index = candidates.get(key);
+        return index == null ? List.of() : index.getBranches();
+    }
+
+    /** Counts {@code event} itself too. */
+    private int countAncestors(List<StateEvent> branch, StoredEvent event) {
+        return BranchIndex.countPrefix(
+                branch, other -> room.getStateGraph().includesEvent(event.getFrontierAfter(), other));
     }
 
     /** On one branch the ancestors of {@code event} come first and its descendants last, so the rest is one range. */
-    private Stream<StateEvent> streamConcurrentEvents(List<StateEvent> branch, StoredEvent event) {
-        List<StateEvent> nonAncestors = branch.subList(
-                BranchIndex.countPrefix(
-                        branch, other -> room.getStateGraph().includesEvent(event.getFrontierAfter(), other)),
-                branch.size());
+    private List<StateEvent> listConcurrentEvents(List<StateEvent> branch, int ancestorCount, StoredEvent event) {
+        List<StateEvent> nonAncestors = branch.subList(ancestorCount, branch.size());
         Predicate<StateEvent> isConcurrent = other -> !ancestry.isInPast(room, event, other.getPosition());
         return nonAncestors.isEmpty() || !isConcurrent.test(nonAncestors.getFirst())
-                ? Stream.empty()
-                : nonAncestors.subList(0, BranchIndex.countPrefix(nonAncestors, isConcurrent)).stream();
+                ? List.of()
+                : nonAncestors.subList(0, BranchIndex.countPrefix(nonAncestors, isConcurrent));
     }
 
     private void updateIndex() {

@@ -71,8 +71,11 @@ class RepairAfterHealTest extends ThreeServerRoom {
 
     @Test
     void keepsAnUnbanAfterTheErasureOfARepair() {
+        setLevel(creator, northAdmin, 90);
+        exchangeEvents();
         westAdmin.setMembership(room, member, "ban");
         north.pullFrom(west, room);
+        north.wallMillis += 60_000;
         northAdmin.setMembership(room, member, "leave");
         moderator.setMembership(room, member, "leave");
         repairBeforeNorthHeals();

@@ -41,6 +41,24 @@ class RepairCostTest extends ThreeServerRoom {
     }
 
     @Test
+    void checksManyGrantsAgainstManyConcurrentLevels() {
+        setLevel(westAdmin, moderator, 0);
+        for (int index = 1; index <= CHANGE_COUNT; index++) {
+            setLevel(westAdmin, bystander, index % 2);
+            setLevel(eastAdmin, member, index % 2);
+        }
+        exchangeEvents();
+        west.advanceSeconds(CHANGE_COUNT / 10);
+        assertThat(getLevel(moderator)).isZero();
+        west.restartServer(west.copyStore());
+
+        long startBytes = getAllocatedBytes();
+        west.advanceSeconds(CHANGE_COUNT / 10);
+
+        assertThat(getAllocatedBytes() - startBytes).isLessThan(2 * CHANGE_COUNT * MAX_BYTES_PER_CHANGE);
+    }
+
+    @Test
     void readsEachConcurrentBanOnceForAllRedactions() {
         List<EventId> textIds = IntStream.range(0, REDACTION_COUNT)
                 .mapToObj(index -> creator.sendText(room, "text"))

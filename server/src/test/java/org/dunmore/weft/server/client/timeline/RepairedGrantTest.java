@@ -41,9 +41,7 @@ class RepairedGrantTest extends ThreeServerRoom {
     @ValueSource(booleans = {false, true})
     void banCancelsTheActsOfAUserWhosePromotionARepairCopied(boolean actsAfterRepair) {
         EventId reportId = creator.sendText(room, "report");
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
+        demoteModeratorInSplit();
         creator.setMembership(room, northAdmin, "ban");
         north.wallMillis += 60_000;
         setLevel(northAdmin, bystander, 60);
@@ -71,9 +69,7 @@ class RepairedGrantTest extends ThreeServerRoom {
 
     @Test
     void banCancelsAPromotionWithAForgedMarker() {
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
+        demoteModeratorInSplit();
         creator.setMembership(room, northAdmin, "ban");
         north.wallMillis += 60_000;
         forgeRepair(northAdmin, bystander, 60);
@@ -88,9 +84,7 @@ class RepairedGrantTest extends ThreeServerRoom {
     @ExpectedToFail("a promotion chain ends at the repair that restored the promotion")
     void banCancelsARedactionUnderARestoredPromotion() {
         EventId reportId = creator.sendText(room, "report");
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
+        demoteModeratorInSplit();
         north.wallMillis += 60_000;
         setLevel(northAdmin, member, 60);
         west.wallMillis += 120_000;
@@ -108,9 +102,7 @@ class RepairedGrantTest extends ThreeServerRoom {
 
     @Test
     void copiesAPermanentPromotionOnceEveryHigherUserHasSeenIt() {
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
+        demoteModeratorInSplit();
         north.wallMillis += 60_000;
         setLevel(northAdmin, bystander, 75);
         settleServers();
@@ -125,9 +117,7 @@ class RepairedGrantTest extends ThreeServerRoom {
     @Test
     @ExpectedToFail("only the server that wrote a repair withdraws the grants that it copied")
     void banCancelsACopiedPromotionWhileTheServerOfTheRepairIsDown() {
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
+        demoteModeratorInSplit();
         north.wallMillis += 60_000;
         setLevel(northAdmin, bystander, 50);
         creator.setMembership(room, northAdmin, "ban");
@@ -142,9 +132,7 @@ class RepairedGrantTest extends ThreeServerRoom {
     @Test
     @ExpectedToFail("a repair waits until each higher user's server has written a state event after the promotion")
     void demotionHoldsBesideAPromotionThatNoStateEventFollows() {
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
+        demoteModeratorInSplit();
         north.wallMillis += 60_000;
         setLevel(northAdmin, bystander, 75);
         settleServers();
@@ -169,5 +157,12 @@ class RepairedGrantTest extends ThreeServerRoom {
         settleServers();
 
         assertThat(getMembership(member)).isEqualTo(Membership.BAN);
+    }
+
+    /** Both admins have level 75, so that a later edit of the north admin overrides the demotion. */
+    private void demoteModeratorInSplit() {
+        setLevel(creator, northAdmin, 75);
+        exchangeEvents();
+        setLevel(eastAdmin, moderator, 0);
     }
 }
