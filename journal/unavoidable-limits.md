@@ -45,6 +45,15 @@ servers that could demote, one dead server keeps every redacted text on all disk
 
 So this is a conflict between two promises, and Weft keeps the one of erasure. It does not cover an origin that holds the demotion ([bug-origin-erases-despite-known-demotion.md](bug-origin-erases-despite-known-demotion.md)).
 
+## A departed origin signs for a hostile top-level server
+
+An origin has left, and reaches only one top-level server. In one run that server is honest, its user has redacted the origin's event, and it asks for the proof. In the other it is hostile, and sends the same
+request without publishing a redaction. To send the redaction along changes nothing: the hostile server has the authority to sign one, and to give it parents that it invents. The origin may not read
+the real parents either, since they follow its removal, so it can neither verify that event nor pass it on. It receives the same bytes in both runs, so if it signs in the first, it does in the second.
+
+To wait for a second member's word fails where the other members are dead or there is none. The server gains no power by this, since its real redaction
+would erase the same text: what is lost is the record of who asked. `ContestedErasureTest.departedOriginSignsNoRequestWithoutRedaction` is the second run. This does not cover a joined origin, which signs no request.
+
 ## Only withholding members hold a wiped server's room
 
 An event cites its room's events, and a wiped server has none. If every holder withholds them, the server can build no event that any other would accept, so a send
@@ -67,4 +76,4 @@ event's ID, so a retry gets a second one. This does not cover tags that the serv
 
 ## Copies on hostile servers and on clients
 
-Whoever has received a text can keep it, and can answer every query as one who has erased it. An honest server that has left the room could be told, so that case is a bug.
+Whoever has received a text can keep it, and can answer every query as one who has erased it. An honest server that has left the room [is told](bug-departed-server-keeps-erased-text.md), and where it is not, that is a bug.

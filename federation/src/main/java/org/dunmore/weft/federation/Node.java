@@ -483,6 +483,10 @@ public final class Node implements Protocol, RoomGateway {
                 case Message.ProofListRequest request -> {
                     return requireNonNull(eraser).handleListRequest(connection, request);
                 }
+                case Message.ErasureReceipt notice
+                when !notice.settled() && notice.proof() != null -> {
+                    return requireNonNull(eraser).handleNotice(connection, notice);
+                }
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {
                     offers.answerOffer(connection, offer);

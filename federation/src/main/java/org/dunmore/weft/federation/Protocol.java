@@ -15,9 +15,16 @@ public interface Protocol {
     /** The TLS application protocol name, which carries the wire format version. */
     String APPLICATION_PROTOCOL = "weft/3";
 
+    /** The feature of a server that takes an unsettled {@link Message.ErasureReceipt} with a proof as a notice. */
+    String PROOF_NOTICES_FEATURE = "proof-notices";
+
     /** The optional features that this version names to its peers. */
     List<String> FEATURES = List.of(
-            MediaMessage.FEATURE, ProofListRequest.FEATURE, InviteRedaction.FEATURE, Message.RoomDigests.FEATURE);
+            MediaMessage.FEATURE,
+            ProofListRequest.FEATURE,
+            InviteRedaction.FEATURE,
+            Message.RoomDigests.FEATURE,
+            PROOF_NOTICES_FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

@@ -45,9 +45,13 @@ public final class Eraser {
     /** How long a peer's mere claim of a backlog can postpone the publication of a proof that already exists. */
     private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
 
+    /** Covers the verification of a certificate and a signature, and a write. */
+    private static final long NOTICE_COST = 200;
+
     private final NodeContext context;
     private final RoomGateway gateway;
     private final Function<Room, RoomView> views;
+    private final BooleanSupplier storageAvailable;
     private final ConfirmationGate gate;
     private final RedactionSources sources;
     private final BackgroundJobs jobs;
@@ -56,6 +60,7 @@ public final class Eraser {
     private final ProofRequests requests;
     private final ProofSigner signer;
     private final ProofRecovery proofRecovery;
+    private final ProofNotices notices;
 
     /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
     private final Set<EventId> requestedIds = new HashSet<>();
@@ -70,6 +75,7 @@ public final class Eraser {
         this.context = context;
         this.gateway = gateway;
         this.views = views;
+        this.storageAvailable = storageAvailable;
         gate = new ConfirmationGate(context.scheduler(), gateway.getRecovery(), transfers);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
@@ -91,8 +97,9 @@ public final class Eraser {
                 REPUBLICATION_DELAY_MILLIS / 2
                         + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS),
                 this::permitsRepublication,
-                (_, erased) -> new ProofPublisher.Request(
-                        erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null));
+                new RepublicationPolicy());
+        notices = new ProofNotices(context, outbox, jobs, views, topLevelServers);
+        notices.startSending();
         signer = new ProofSigner(context, gate, sources, outbox, views, topLevelServers, republisher);
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
@@ -122,6 +129,24 @@ public final class Eraser {
     public ErasureReceipt answerRequest(
             String requesterName, ErasureRequest request, Predicate<Room> holdsPowerEvents) {
         return signer.answerRequest(requesterName, request, holdsPowerEvents);
+    }
+
+    /** Erases the target of the proof in {@code notice}, answers once that is durable, and returns the cost. */
+    public long handleNotice(Connection connection, ErasureReceipt notice) {
+        Room room = context.rooms().findRoom(notice.roomId());
+        int position = room == null ? -1 : room.findPosition(notice.eventId());
+        if (room != null && position >= 0 && room.getEvent(position).getErasureProof() == null) {
+            if (!storageAvailable.getAsBoolean()) {
+                return NOTICE_COST;
+            }
+            if (proofRecovery.applyProof(room, notice.eventId(), requireNonNull(notice.proof()))) {
+                notices.recordReceived(room, position);
+            }
+        }
+        context.scheduler()
+                .runAfterSync(() ->
+                        connection.sendMessage(new ErasureReceipt(notice.roomId(), notice.eventId(), true, null)));
+        return NOTICE_COST;
     }
 
     /** Answers {@code request}, and returns the cost. */
@@ -228,6 +253,22 @@ public final class Eraser {
         @Override
         public void onEntryRemoved(Room room, int position) {
             sources.removeRedaction(room, position);
+        }
+    }
+
+    private final class RepublicationPolicy implements ProofPublisher.Policy {
+        @Override
+        public ProofPublisher.Request evaluateEntry(Room room, StoredEvent erased) {
+            if (notices.postponesPublication(room, erased.getPosition())) {
+                return new ProofPublisher.Request(erased, Timing.AFTER_STATE_CHANGE, null);
+            }
+            return new ProofPublisher.Request(
+                    erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null);
+        }
+
+        @Override
+        public void onEntryRemoved(Room room, int position) {
+            notices.removeReceived(room, position);
         }
     }
 

@@ -129,7 +129,7 @@ final class ProofRecovery {
     }
 
     /** Returns false if {@code proof} is invalid. */
-    private boolean applyProof(Room room, EventId targetId, ErasureProof proof) {
+    boolean applyProof(Room room, EventId targetId, ErasureProof proof) {
         int position = room.findPosition(targetId);
         StoredEvent target = position < 0 ? null : room.getEvent(position);
         if (target == null || target.getErasureProof() != null) {

@@ -16,7 +16,8 @@ public abstract class Delivery {
         /** A full inbox costs 32 invites of about 1 kB in 300 s, which is under 1 kbit/s. */
         INVITE(32, 2000, 300_000),
         INVITE_UPDATE(32, 2000, 300_000),
-        ERASURE_REQUEST(32, 2000, 300_000);
+        ERASURE_REQUEST(32, 2000, 300_000),
+        ERASURE_NOTICE(32, 2000, 300_000);
 
         /** The limit on deliveries that were sent and are not complete. */
         final int windowSize;

@@ -68,11 +68,18 @@ public final class OfflinePackExport {
         List<StoredEvent> removals =
                 IntStream.of(removalPositions).mapToObj(room::getEvent).toList();
         EventSet past = local.rights().computeProvablePast(removalPositions, held);
-        OfflinePackExport export = new OfflinePackExport(
-                replica,
-                held,
-                removals.stream().map(event -> createHead(room, event, true)).toList(),
-                past);
+        // The recipient's own heads reveal nothing to it. They show that this server holds its concurrent demotions.
+        List<Head> heads = Stream.concat(
+                        removals.stream(),
+                        peerHeads.stream()
+                                .mapToInt(head -> room.findPosition(head.id()))
+                                .filter(position -> position >= 0)
+                                .mapToObj(room::getEvent))
+                .map(event -> createHead(room, event, true))
+                .distinct()
+                .limit(Head.MAX_COUNT)
+                .toList();
+        OfflinePackExport export = new OfflinePackExport(replica, held, heads, past);
         if (past == null || removals.stream().allMatch(held::contains)) {
             export.cursor = export.limit;
         }

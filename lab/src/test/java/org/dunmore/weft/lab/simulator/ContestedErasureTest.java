@@ -154,7 +154,6 @@ class ContestedErasureTest {
     }
 
     @Test
-    @ExpectedToFail("a server that has left receives no later erasure event")
     void departedServerErasesTextOfAnotherOrigin() {
         createRoom(1);
         fixture.awaitEvent(AUTHOR, fixture.setMembership(MODERATOR, MODERATOR, "leave"));
@@ -166,7 +165,6 @@ class ContestedErasureTest {
     }
 
     @Test
-    @ExpectedToFail("a bundle's heads for a removed server do not cover a power event outside the past of the removal")
     void departedOriginWithConcurrentPowerEventSignsByBundles() {
         createRoom(1);
         fixture.splitNetwork(ADMINISTRATOR, AUTHOR);

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasureTest {
     private static final String SECRET = "patient-4711";
@@ -331,7 +330,6 @@ class ErasureTest {
     }
 
     @Test
-    @ExpectedToFail("a server that has left learns of no later erasure")
     void serverThatHasLeftErasesATextThatIsRedactedLater() {
         Fixture fixture = Fixture.createFixture(2);
         EventId target = sendSecret(fixture, 0);
