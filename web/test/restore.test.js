@@ -32,4 +32,5 @@ test("after a restore, an open page counts holders again and names the room that
   await page.locator("#close-room").click();
   await page.locator("#room-list .room", { hasText: "Lost" }).click();
   await page.locator("#removal").getByText("no longer lists you").waitFor();
+  assert.equal(await page.getByText("Loading").count(), 0);
 });

@@ -14,7 +14,9 @@ import { renderUpload } from "./upload.js";
 /** @param {{room: Room}} props */
 export function TimelineView({ room }) {
   const { timeline } = room;
-  const edgeKey = store.sync.failure ? "moreNeedsConnection" : "loading";
+  // Nothing more can be loaded of a room that the sync no longer lists.
+  const isUnlisted = room.isFromCache && room.section === "leave";
+  const edgeText = isUnlisted ? "" : getText(store.sync.failure ? "moreNeedsConnection" : "loading");
   const lacksUnread =
     store.sync.failure && room.unread.count > 0 && !timeline.isCurrent() && timeline.events.length > 0;
   return h(
@@ -23,12 +25,12 @@ export function TimelineView({ room }) {
     h(
       Scroller,
       { timeline },
-      h("p", { class: "edge detail" }, getText(timeline.edges.b ? edgeKey : "startOfHistory")),
+      h("p", { class: "edge detail" }, timeline.edges.b ? edgeText : getText("startOfHistory")),
       h("ol", { id: "timeline", "aria-live": timeline.anchor ? "off" : "polite" }, [
         ...timeline.events.flatMap((event) => renderRows(room, event)),
         ...renderUnsentRows(room),
       ]),
-      (timeline.edges.f || lacksUnread) && h("p", { class: "edge detail" }, getText(edgeKey)),
+      (timeline.edges.f || lacksUnread) && h("p", { class: "edge detail" }, edgeText),
     ),
     renderCues(room),
   );
