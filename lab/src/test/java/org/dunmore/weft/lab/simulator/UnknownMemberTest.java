@@ -3,37 +3,43 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.Stream;
-import org.dunmore.weft.core.event.RoomId;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.federation.wire.Message.Offer;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
 
-/** Server 1 leaves rooms in a split, so it never learns that server 2 has joined them meanwhile. */
+/** Server 1 leaves a room in a split, so it never learns that server 2 has joined meanwhile. */
 class UnknownMemberTest {
-    private static final int ROOM_COUNT = 8;
-
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void departedServerThrottlesNoNewMember(long seed) {
-        Simulation simulation = new Simulation(seed, 3);
-        Fixture fixture = Fixture.createFixture(simulation, 3);
-        List<RoomId> roomIds = Stream.generate(() -> simulation.createRoom(simulation.selectServers(0, 1)))
-                .limit(ROOM_COUNT)
-                .toList();
+    @Test
+    void departedServerThrottlesNoNewMember() {
+        Simulation simulation = new Simulation(1, 3);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        simulation.createRoom(simulation.selectServers(1, 2));
         fixture.splitNetwork(1);
-        for (RoomId roomId : roomIds) {
-            simulation.awaitResult(fixture.getUser(1).leaveRoom(roomId));
-            simulation.awaitResult(fixture.getUser(2).joinRoom(roomId, fixture.getServer(0)));
-            simulation.awaitResult(fixture.getUser(2).sendMessage(roomId));
-        }
-        simulation.runFor(8000);
+        fixture.setMembership(1, 1, "leave");
+        EventId joinId = simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        List<byte[]> bundle = BundleTransport.exportBundle(fixture, 1, 0, false);
+        // Server 2 learns of the leave while the offer of its join is in transit.
+        CompletableFuture<Void> firstOffer = new CompletableFuture<>();
+        simulation.addFrameListener((source, target, frame) -> {
+            if (source.getIndex() == 2
+                    && target.getIndex() == 1
+                    && MessageCodec.decode(frame) instanceof Offer offer
+                    && offer.roomId().equals(fixture.roomId())
+                    && firstOffer.complete(null)) {
+                simulation.scheduleAction(0, () -> BundleTransport.importBundle(fixture, 0, bundle));
+            }
+        });
+        simulation.runFor(60_000);
 
-        fixture.getNetwork().healNetwork();
+        fixture.getNetwork().healNetwork(simulation.selectServers(1), simulation.selectServers(2));
 
-        for (int second = 0; second < 120; second++) {
-            simulation.runFor(1000);
-            assertThat(fixture.getServer(1).getNode().getPeerStatuses())
-                    .allSatisfy(status -> assertThat(status.throttleEvidence()).isEmpty());
+        for (int step = 0; step < 1200; step++) {
+            simulation.runFor(100);
+            assertThat(fixture.getServer(1).getNode().getSuspensions()).isEmpty();
         }
+        assertThat(firstOffer).isDone();
+        assertThat(fixture.hasEvent(1, joinId)).isFalse();
     }
 }
