@@ -8,4 +8,5 @@ Found by the tester of the operator's tools. The banned user kept the invite, jo
 
 **Tests.** `BundleInviteeTest`: `memberWithdrawsTheInviteThatItsBundleCarried`, `memberWithdrawsAnInviteThatResolutionDropped`, `laterInviteSurvivesTheWithdrawalOfAnEarlierOne`.
 
-**Cost.** An export reads the state events of each room that the recipient is not in. A withdrawal is final for its event ID: if a later merge restores a dropped invite, and its server never saw the drop, the user needs a new invite.
+**Cost.** An export reads the state events of each room that the recipient is not in. A withdrawal is final for its event ID: if a later merge restores a dropped invite, and its server never saw the drop, the user needs a new invite
+(`droppedInviteReturnsWhenTheBanOfItsSenderIsCanceled`, expected to fail). Without that withdrawal, a single merge would leave the user a void invite.

@@ -3,11 +3,13 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bundles for server 2, which has no link. Servers 0 and 1 share a private room. */
 class BundleInviteeTest {
@@ -87,6 +89,31 @@ class BundleInviteeTest {
         assertThat(canJoinOffline()).isTrue();
     }
 
+    @Test
+    @ExpectedToFail("a withdrawal is final, and the inviter's server renews no invite that it never saw dropped")
+    void droppedInviteReturnsWhenTheBanOfItsSenderIsCanceled() {
+        Simulation simulation = fixture.simulation();
+        fixture.setMembership(0, 3, "invite");
+        simulation.awaitResult(fixture.getUser(3).joinRoom(fixture.roomId(), fixture.getServer(0)));
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(3), 50)));
+        fixture.awaitConvergence(0, 1, 3);
+        fixture.splitNetwork(0);
+        fixture.splitNetwork(1);
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of()));
+        fixture.setMembership(3, 1, "ban");
+        fixture.setMembership(1, 2, "invite");
+        BundleTransport.importBundle(fixture, 3, BundleTransport.exportBundle(fixture, 1, 3, false));
+        carryBundle(3);
+        BundleTransport.exchangeBundles(fixture, 3, 0);
+        BundleTransport.exchangeBundles(fixture, 0, 1);
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.INVITE);
+
+        carryBundle(1);
+
+        assertThat(canJoinOffline()).as("the invite after the merge").isTrue();
+    }
+
     private boolean canJoinOffline() {
         return fixture.getServer(2)
                 .getNode()
@@ -99,7 +126,7 @@ class BundleInviteeTest {
     }
 
     private static Fixture createFixture() {
-        Simulation simulation = new Simulation(1, 3);
+        Simulation simulation = new Simulation(1, 4);
         simulation.getNetwork().isolateServer(simulation.getServer(2));
         Fixture fixture = Fixture.createFixture(simulation, 2);
         fixture.awaitEvent(1, fixture.setJoinRule("invite"));
