@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.gateway.StrippedState;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Which invites and memberships a user keeps through a flood of invites, and through a deactivation. */
@@ -52,6 +53,18 @@ class PendingInviteTest {
         JsonNode response =
                 bo.get("/sync?since=" + flooded.get("next_batch").stringValue()).assertOk();
         assertThat(response.at("/rooms/invite").propertyNames()).containsExactly(roomId);
+    }
+
+    @Test
+    @ExpectedToFail("entries are shared among servers, because a hostile server can invent any number of users")
+    void invitesOfOneUserHideNoneOfAnotherUserOfTheSameServer() {
+        for (int index = 0; index < 70; index++) {
+            addRemoteInvite(index, "@flood:b.test");
+        }
+        String roomId = addRemoteInvite(70, "@honest:b.test");
+
+        assertThat(bo.get("/sync").assertOk().at("/rooms/invite").propertyNames())
+                .contains(roomId);
     }
 
     @Test
