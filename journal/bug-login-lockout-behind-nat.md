@@ -4,9 +4,9 @@ From the project's records. After ten wrong passwords from the camp's address, t
 
 **Cause.** Failures were counted for each user and address only.
 
-**Fix.** An attempt that names an existing device of the user, or comes from its session, counts against that device alone. A first login on a new device
+**Fix.** Logins that name an existing device of the user have their own pair of limits, and a request with an access token counts against that token alone. A first login on a new device
 looks exactly like the guesser's attempt, so it still shares the limit, and waits for up to 20 s.
 
 **Test.** `ClientDeviationTest.knownDeviceLogsInDespiteFailedLoginsFromItsAddress`.
 
-**Cost.** Whoever knows a device's ID gets 3 more guesses a minute for each such ID. Generated IDs have 48 random bits.
+**Cost.** Whoever knows a device's ID gets twice the guesses, and a stolen token 3 more a minute. Generated IDs have 48 random bits.

@@ -35,6 +35,25 @@ class ClientDeviationTest {
         logInOnDevice("cleo", "wrong", deviceId).assertError(429, "M_LIMIT_EXCEEDED");
     }
 
+    @Test
+    void failedLoginsOnADeviceDoNotDelayItsSession() {
+        String password = "correct horse";
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("cleo", password))
+                .join();
+        ApiFixture.Reply login = server.logIn("cleo", password);
+        server.restartServer(ServerConfig.Registration.CLOSED, true);
+        for (int attempt = 0; attempt < 10; attempt++) {
+            logInOnDevice("cleo", "wrong", login.getString("device_id")).assertError(403, "M_FORBIDDEN");
+        }
+
+        server.toUser(login)
+                .post(
+                        "/account/password",
+                        "{'new_password':'another horse','auth':{'type':'m.login.password','password':'" + password
+                                + "'}}")
+                .assertOk();
+    }
+
     private ApiFixture.Reply logInOnDevice(String user, String password, String deviceId) {
         return server.getAnonymousUser()
                 .post(

@@ -15,6 +15,7 @@ class StatusTest {
     private final User amal = server.registerUser("amal");
     private final String roomId = amal.createRoom("{'preset':'public_chat'}");
     private final String prefix = "/_weft/client/v1/rooms/" + roomId;
+    private String banId = "";
 
     @Test
     void statusAndHoldersAreForMembersOnly() {
@@ -35,6 +36,7 @@ class StatusTest {
     void onlyTheUsersOwnServerLearnsWhetherABanStands() {
         String path = "/rooms/" + roomId;
         amal.post(path + "/ban", "{'user_id':'@bo:b.test'}").assertOk();
+        banId = amal.get(path + "/state/m.room.member/@bo:b.test?format=event").getString("event_id");
         assertThat(queryBan("b.test", roomId)).isEqualTo("{\"banned\":true}");
         amal.post(path + "/unban", "{'user_id':'@bo:b.test'}").assertOk();
         assertThat(queryBan("b.test", roomId)).isEqualTo("{\"banned\":false}");
@@ -57,10 +59,13 @@ class StatusTest {
         server.pullFrom(memberServer, roomId);
         amal.put(path + "/state/m.room.power_levels", "{'users':{'" + cleo.id + "':50}}")
                 .assertOk();
+        amal.post(path + "/invite", target).assertOk();
+        memberServer.pullFrom(server, roomId);
         amal.post(path + "/ban", target).assertOk();
         bannedServer.pullFrom(server, roomId);
         bannedServer.gateway.reachablePeers.putAll(Map.of("a.test", server.gateway, "c.test", memberServer.gateway));
         amal.post(path + "/leave", "{}").assertOk();
+        bo.get(prefix + "/ban").assertError(404, "M_NOT_FOUND");
         memberServer.pullFrom(server, roomId);
         bo.get(prefix + "/ban").assertBody("{'banned':true}");
 
@@ -72,7 +77,8 @@ class StatusTest {
     }
 
     private String queryBan(String origin, String queriedRoomId) {
-        String query = "{'type':'ban','origin':'b.test','user_id':'@bo:b.test','room_id':'" + queriedRoomId + "'}";
+        String query = "{'type':'ban','origin':'b.test','user_id':'@bo:b.test','room_id':'%s','event_id':'%s'}"
+                .formatted(queriedRoomId, banId);
         return new String(
                 server.gateway.queryHandler.apply(
                         origin, query.replace('\'', '"').getBytes(UTF_8)),

@@ -35,7 +35,7 @@ public final class LoginEndpoints {
     private final RateLimiter addressLimiter;
     private final RateLimiter addressFailureLimiter;
     private final RateLimiter userFailureLimiter;
-    private final RateLimiter deviceFailureLimiter;
+    private final RateLimiter sessionFailureLimiter;
 
     private record FailureLimit(RateLimiter limiter, String key) {}
 
@@ -47,8 +47,8 @@ public final class LoginEndpoints {
                 new RateLimiter(context, "logins from this address", ADDRESS_BURST_COUNT, ADDRESS_INTERVAL_MILLIS);
         addressFailureLimiter = new RateLimiter(
                 context, "failed logins for this user from this address", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
-        deviceFailureLimiter = new RateLimiter(
-                context, "failed logins from this device", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
+        sessionFailureLimiter = new RateLimiter(
+                context, "wrong passwords with this access token", FAILURE_BURST_COUNT, FAILURE_INTERVAL_MILLIS);
         userFailureLimiter = new RateLimiter(
                 context,
                 "failed logins for this user",
@@ -96,14 +96,10 @@ public final class LoginEndpoints {
                 "DELETE",
                 "/devices/{deviceId}",
                 (request, session) -> deleteDevices(
-                        request,
-                        JsonFields.parseOptionalBody(request),
-                        session,
-                        List.of(request.getPathParameter("deviceId"))));
+                        JsonFields.parseOptionalBody(request), session, List.of(request.getPathParameter("deviceId"))));
         routes.addAsyncWriteRoute("POST", "/delete_devices", (request, session) -> {
             JsonFields body = JsonFields.parseBody(request);
-            return deleteDevices(
-                    request, body, session, body.requireProperty("devices").getStrings("devices"));
+            return deleteDevices(body, session, body.requireProperty("devices").getStrings("devices"));
         });
     }
 
@@ -116,7 +112,7 @@ public final class LoginEndpoints {
         }
         String userId = parseUserId(body);
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
-        return verifyPassword(request, addressId, userId, device.deviceId(), body)
+        return verifyPassword(addressId, userId, listLoginLimits(addressId, userId, device.deviceId()), body)
                 .thenApply(matches -> {
                     if (!matches) {
                         throw MatrixException.createForbiddenError(WRONG_PASSWORD);
@@ -142,9 +138,8 @@ public final class LoginEndpoints {
 
     /** An attempt holds its permits only while its hash runs, so attempts that wait do not count as failed. */
     private CompletableFuture<Boolean> verifyPassword(
-            Request request, String clientId, String userId, @Nullable String deviceId, JsonFields credentials) {
+            String clientId, String userId, List<FailureLimit> limits, JsonFields credentials) {
         String password = credentials.getString("password");
-        List<FailureLimit> limits = listFailureLimits(request, userId, deviceId);
         Runnable acquirePermits = () -> {
             limits.forEach(limit -> limit.limiter.requirePermit(limit.key));
             limits.forEach(limit -> limit.limiter.acquirePermit(limit.key));
@@ -158,13 +153,13 @@ public final class LoginEndpoints {
                 });
     }
 
-    /** Only a user's own clients know the IDs of the user's devices, so the failures of others do not delay those. */
-    private List<FailureLimit> listFailureLimits(Request request, String userId, @Nullable String deviceId) {
-        return deviceId != null && devices.hasDevice(userId, deviceId)
-                ? List.of(new FailureLimit(deviceFailureLimiter, userId + " " + deviceId))
-                : List.of(
-                        new FailureLimit(userFailureLimiter, userId),
-                        new FailureLimit(addressFailureLimiter, getAddressId(request) + " " + userId));
+    /** Logins on a user's existing devices have their own limits, which those who know no device ID cannot use up. */
+    private List<FailureLimit> listLoginLimits(String addressId, String userId, @Nullable String deviceId) {
+        boolean isKnownDevice = deviceId != null && devices.hasDevice(userId, deviceId);
+        String userKey = (isKnownDevice ? "device " : "") + userId;
+        return List.of(
+                new FailureLimit(userFailureLimiter, userKey),
+                new FailureLimit(addressFailureLimiter, addressId + " " + userKey));
     }
 
     private CompletableFuture<Response> changePassword(Request request, Session session) {
@@ -172,7 +167,6 @@ public final class LoginEndpoints {
         String newPassword = body.getString("new_password");
         boolean logsOutDevices = body.getBoolean("logout_devices", true);
         return runAfterPasswordCheck(
-                request,
                 body,
                 session,
                 () -> accounts.changePassword(session.userId(), newPassword).thenRun(() -> {
@@ -188,21 +182,21 @@ public final class LoginEndpoints {
         return Response.EMPTY_OBJECT;
     }
 
-    private CompletableFuture<Response> deleteDevices(
-            Request request, JsonFields body, Session session, List<String> deviceIds) {
-        return runAfterPasswordCheck(request, body, session, () -> {
+    private CompletableFuture<Response> deleteDevices(JsonFields body, Session session, List<String> deviceIds) {
+        return runAfterPasswordCheck(body, session, () -> {
             deviceIds.forEach(deviceId -> devices.deleteDevice(session.userId(), deviceId));
             return CompletableFuture.completedFuture(null);
         });
     }
 
     private CompletableFuture<Response> runAfterPasswordCheck(
-            Request request, JsonFields body, Session session, Supplier<CompletableFuture<Void>> action) {
+            JsonFields body, Session session, Supplier<CompletableFuture<Void>> action) {
         JsonFields auth = body.getObjectOrEmpty("auth");
         if (!PASSWORD_TYPE.equals(auth.findString("type"))) {
             return CompletableFuture.completedFuture(InteractiveAuth.requestStage(PASSWORD_TYPE));
         }
-        return verifyPassword(request, session.userId(), session.userId(), session.deviceId(), auth)
+        List<FailureLimit> limits = List.of(new FailureLimit(sessionFailureLimiter, session.tokenHash()));
+        return verifyPassword(session.userId(), session.userId(), limits, auth)
                 .thenCompose(matches -> matches
                         ? action.get().thenApply(_ -> Response.EMPTY_OBJECT)
                         : CompletableFuture.completedFuture(

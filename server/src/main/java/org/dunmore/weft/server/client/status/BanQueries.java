@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.status;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -51,22 +53,25 @@ public final class BanQueries {
         if (!isBanned || room.getServers().isJoined(context.serverName())) {
             return CompletableFuture.completedFuture(createAnswer(isBanned));
         }
-        CompletableFuture<ObjectNode> answer = askServer(Identifiers.getServerName(member.getSender()), roomId, userId);
+        CompletableFuture<ObjectNode> answer = askServer(Identifiers.getServerName(member.getSender()), roomId, member);
         for (String serverName : room.getServers().getJoinedServers().stream()
                 .filter(name -> !Identifiers.isUserOfServer(member.getSender(), name))
                 .sorted()
                 .limit(MAX_OTHER_SERVERS)
                 .toList()) {
-            answer = answer.exceptionallyCompose(_ -> askServer(serverName, roomId, userId));
+            answer = answer.exceptionallyCompose(_ -> askServer(serverName, roomId, member));
         }
         return answer;
     }
 
-    private CompletableFuture<ObjectNode> askServer(String serverName, RoomId roomId, String userId) {
+    private CompletableFuture<ObjectNode> askServer(String serverName, RoomId roomId, StateEvent ban) {
         return queries.sendQuery(
                 serverName,
                 QUERY_TYPE,
-                JsonFields.createObject().put("room_id", roomId.toString()).put("user_id", userId),
+                JsonFields.createObject()
+                        .put("room_id", roomId.toString())
+                        .put("user_id", ban.getStateKey())
+                        .put("event_id", ban.getId().toString()),
                 answer -> createAnswer(answer.getBoolean("banned", true)));
     }
 
@@ -85,6 +90,8 @@ public final class BanQueries {
         if (membership == Membership.NONE || !Identifiers.getServerName(userId).equals(query.getString("origin"))) {
             throw createUnknownMemberError();
         }
+        // A member that lacks the ban holds the membership that preceded it.
+        var _ = RoomAccess.getEvent(requireNonNull(room), query.getString("event_id"));
         return createAnswer(membership == Membership.BAN);
     }
 

@@ -36,10 +36,14 @@ final class HistoryEndpoints {
             throw MatrixException.createInvalidParameterError("query parameter dir must be b or f");
         }
         EventFilter filter = EventFilter.fromRequest(request);
-        HistoryToken from = HistoryToken.fromRequest(request, "from", reader);
+        HistoryToken from = HistoryToken.fromRequest(request, "from", direction.equals("b"), reader);
         int limit = request.getQueryInteger("limit", filter.limit(), EventFilter.MAX_LIMIT);
         HistoryScan scan = new HistoryScan(
-                from, HistoryToken.fromRequest(request, "to", reader), direction.equals("b"), limit, filter);
+                from,
+                HistoryToken.fromRequest(request, "to", direction.equals("f"), reader),
+                direction.equals("b"),
+                limit,
+                filter);
         HistoryToken start = from.equals(HistoryToken.UNBOUNDED)
                 ? HistoryToken.fromLogPosition(
                         direction.equals("b") ? reader.getRoom().getLength() : 0)

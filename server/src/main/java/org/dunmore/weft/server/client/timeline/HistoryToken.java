@@ -36,8 +36,12 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
         return new HistoryToken(null, false, position);
     }
 
-    /** Parses a query parameter that holds a history token or a sync token. An absent one is {@link #UNBOUNDED}. */
-    static HistoryToken fromRequest(Request request, String parameterName, RoomReader reader) {
+    /**
+     * Parses a query parameter that holds a history token or a sync token. An absent one is {@link #UNBOUNDED}.
+     *
+     * @param isUpperEnd whether the request reads what precedes the point
+     */
+    static HistoryToken fromRequest(Request request, String parameterName, boolean isUpperEnd, RoomReader reader) {
         String text = request.findQueryParameter(parameterName);
         if (text == null || text.isEmpty()) {
             return UNBOUNDED;
@@ -58,7 +62,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
                     return matcher.group(5) == null
                             ? token
                             : token.limitPositions(
-                                    Long.parseUnsignedLong(matcher.group(5), Character.MAX_RADIX), reader);
+                                    Long.parseUnsignedLong(matcher.group(5), Character.MAX_RADIX), isUpperEnd, reader);
                 }
             }
         } catch (MalformedDataException | NumberFormatException e) {
@@ -80,13 +84,18 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
         return awaitsReplay ? UNBOUNDED : fromLogPosition(position);
     }
 
-    /** Limits the positions to the part of the log that this disk shares with the boot {@code bootId}, as for a sync token. */
-    private HistoryToken limitPositions(long bootId, RoomReader reader) {
+    /**
+     * Adapts the positions to the part of the log that this disk shares with the boot {@code bootId}. A bound beyond that
+     * part moves outward, so that it excludes no event that it included.
+     */
+    private HistoryToken limitPositions(long bootId, boolean isUpperEnd, RoomReader reader) {
         int sharedLength = reader.services().tokens().getBoots().getSharedLength(bootId, reader.getRoom());
         return new HistoryToken(
                 anchor,
                 beforeAnchor,
-                sharedLength == 0 ? NO_BOUND : Math.min(logBound, sharedLength),
+                sharedLength == 0 || (isUpperEnd && logBound > sharedLength)
+                        ? NO_BOUND
+                        : Math.min(logBound, sharedLength),
                 Math.min(readLength, sharedLength));
     }
 

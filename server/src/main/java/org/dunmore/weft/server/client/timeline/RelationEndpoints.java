@@ -39,12 +39,16 @@ final class RelationEndpoints {
         if (request.findQueryParameter("recurse") != null) {
             output.writeNumber("recursion_depth", maxDepth);
         }
-        HistoryToken from = HistoryToken.fromRequest(request, "from", reader);
+        HistoryToken from = HistoryToken.fromRequest(request, "from", backward, reader);
         if (!from.equals(HistoryToken.UNBOUNDED)) {
             output.writeString("prev_batch", from.formatToken(reader));
         }
         PageSelector page = new PageSelector(
-                reader, from, HistoryToken.fromRequest(request, "to", reader), backward, parseLimit(request));
+                reader,
+                from,
+                HistoryToken.fromRequest(request, "to", !backward, reader),
+                backward,
+                parseLimit(request));
         RelationSearch search = new RelationSearch.ChildSearch(
                 reader,
                 parentPosition,
@@ -60,7 +64,7 @@ final class RelationEndpoints {
         RelationSearch search = new RelationSearch.ThreadSearch(parseChoice(request, "include", "all", "participated"));
         PageSelector page = new PageSelector(
                 reader,
-                HistoryToken.fromRequest(request, "from", reader),
+                HistoryToken.fromRequest(request, "from", true, reader),
                 HistoryToken.UNBOUNDED,
                 true,
                 parseLimit(request));

@@ -59,7 +59,7 @@ final class StateEndpoints {
         Membership included = parseMembership(request, "membership");
         Membership excluded = parseMembership(request, "not_membership");
         AtomicInteger undoneCount = new AtomicInteger();
-        HistoryToken point = HistoryToken.fromRequest(request, "at", reader);
+        HistoryToken point = HistoryToken.fromRequest(request, "at", true, reader);
         // Clients pass their latest sync token, which may precede the room's arrival on this server.
         IntPredicate isLater = (point.equals(HistoryToken.fromLogPosition(0)) ? HistoryToken.UNBOUNDED : point)
                 .selectLaterPositions(reader)

@@ -174,6 +174,28 @@ class ResumedClientTest extends TwoServerRoom {
         assertForwardPagesSkipNothing(new MemoryStore());
     }
 
+    @Test
+    void backwardPagesSkipNothingAfterARestore() {
+        MemoryStore backup = west.copyStore();
+        List<String> texts = carol.sendTexts(room, "later", 5);
+        west.pullFrom(east, room);
+        JsonNode firstPage = alice.get(room, "/messages?dir=b&limit=1").assertOk();
+        String start = firstPage.required("start").stringValue();
+        String end = alice.get(room, "/messages?dir=b&limit=1&from=" + start)
+                .assertOk()
+                .required("end")
+                .stringValue();
+        west.restartServer(backup);
+        west.pullFrom(east, room);
+
+        for (String query : List.of("dir=b&from=" + start, "dir=b&from=" + end, "dir=f&to=" + start)) {
+            JsonNode page = alice.get(room, "/messages?limit=100&" + query).assertOk();
+            assertThat(TestUser.listTexts(page.required("chunk").valueStream().toList()))
+                    .as(query)
+                    .containsAll(texts.subList(0, 4));
+        }
+    }
+
     private void assertForwardPagesSkipNothing(MemoryStore backup) {
         TestServer lateSource = east.forkServer();
         List<String> lateTexts = lateSource.getUser("bob").sendTexts(room, "late", 5);
