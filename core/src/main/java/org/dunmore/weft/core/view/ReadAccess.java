@@ -45,7 +45,8 @@ public final class ReadAccess {
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
-        memberEvent = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        memberEvent =
+                room.isMemberHidden(userId) ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
         departure = Memberships.findDeparture(memberEvent);
     }
 
@@ -57,7 +58,7 @@ public final class ReadAccess {
         return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
     }
 
-    /** Returns the user's member event in the current state. */
+    /** Returns the user's member event in the current state, unless it is {@linkplain Room#isMemberHidden hidden}. */
     public @Nullable StateEvent getMemberEvent() {
         return memberEvent;
     }

@@ -108,7 +108,9 @@ final class ForwardVerifier {
     }
 
     private void secureForward(Citation citation) {
-        if (!context.rights().isShown(citation)) {
+        // An upload that was copied back after its citation was indexed must not expire, even if that is hidden for
+        // now.
+        if (!context.rights().isShown(citation) && !context.rights().isByUploader(citation)) {
             return;
         }
         boolean verified = context.rights().tryVerify(citation);

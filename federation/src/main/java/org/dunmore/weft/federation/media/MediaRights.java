@@ -31,9 +31,11 @@ final class MediaRights {
     private final NodeContext context;
     private final CitationIndex index;
     private final Function<Room, RoomView> views;
+    private final MediaFiles files;
     private Consumer<MediaId> verificationListener = _ -> {};
 
-    MediaRights(NodeContext context, CitationIndex index, Function<Room, RoomView> views) {
+    MediaRights(NodeContext context, CitationIndex index, Function<Room, RoomView> views, MediaFiles files) {
+        this.files = files;
         this.context = context;
         this.index = index;
         this.views = views;
@@ -60,12 +62,17 @@ final class MediaRights {
                 .toList();
     }
 
-    /** Returns whether {@code citation} is verified, and makes it so if its sender is shown a verified one. */
+    /** Returns whether {@code citation} is verified, and makes it so if its sender is the uploader or is shown a verified one. */
     boolean tryVerify(Citation citation) {
         return index.isVerified(citation)
-                || (listShownCitations(citation.mediaId(), citation.getSender()).stream()
-                                .anyMatch(index::isVerified)
+                || ((isByUploader(citation)
+                                || listShownCitations(citation.mediaId(), citation.getSender()).stream()
+                                        .anyMatch(index::isVerified))
                         && markVerified(citation));
+    }
+
+    boolean isByUploader(Citation citation) {
+        return citation.getSender().equals(files.findUploader(citation.mediaId()));
     }
 
     /** Returns false if the citation has been erased. */

@@ -72,7 +72,7 @@ public final class MediaService {
                 peers,
                 replicator,
                 files,
-                new MediaRights(node, index, views),
+                new MediaRights(node, index, views, files),
                 new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis, packetRoundTrips));
         deletionAlarm = new Alarm(node.scheduler(), this::retryDeletions);
         fetcher = new MediaFetcher(context);

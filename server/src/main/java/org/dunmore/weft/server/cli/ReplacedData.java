@@ -26,7 +26,8 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         // The accounts that are copied below replace these marks.
         restored.applyWrites(Accounts::markDeactivationsUnconfirmed);
         if (!Database.hasDatabase(directory)) {
-            return formatWarning("there is no previous data");
+            addUnlistedUploads();
+            return formatWarning("there is no previous database");
         }
         try (Database replaced = Database.openForSalvage(directory)) {
             return copyFrom(replaced);
@@ -48,9 +49,10 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         KeyValueStore source = new OverlayStore(replaced);
         byte[] ownerKey = Table.DATA_OWNER.createKey();
         if (!Arrays.equals(source.get(ownerKey), new OverlayStore(restored).get(ownerKey))) {
+            addUnlistedUploads();
             return formatWarning("the previous data is not this server's");
         }
-        Relation relation = replaced.getHistory().compareWith(restored.getHistory());
+        Relation relation = compareWithBackup(replaced);
         boolean continues = relation == Relation.CONTINUATION || relation == Relation.PARTIAL_CONTINUATION;
         // Separate batches, so that a damaged table costs only its own part.
         restored.applyWrites(target -> {
@@ -85,6 +87,18 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                         + " that may itself have lost changes");
     }
 
+    /** Where the sequence numbers of a format 5 backup leave the order open, the accounts must show it. */
+    private Relation compareWithBackup(Database replaced) {
+        Relation relation = replaced.getHistory().compareWith(restored.getHistory());
+        boolean isOrderKnown = relation == replaced.getHistory().compareWith(restored.getMaxHistory());
+        return isOrderKnown
+                        || (relation == Relation.PARTIAL_CONTINUATION
+                                && Accounts.hasCurrentCredentials(
+                                        new OverlayStore(replaced), new OverlayStore(restored)))
+                ? relation
+                : Relation.DIVERGED;
+    }
+
     /** Damage can remove the entry of an upload whose file is intact. */
     private void addUnlistedUploads() {
         restored.applyWrites(target -> {
@@ -100,7 +114,9 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     private static void copyDescriptors(KeyValueStore source, KeyValueStore target, boolean sourceIsNewer) {
         source.scanPrefix(Table.DESCRIPTORS.createKey(), (key, value) -> {
             byte[] known = target.get(key);
-            if (sourceIsNewer || known == null || readGeneration(value) > readGeneration(known)) {
+            if (known == null
+                    || readGeneration(value) > readGeneration(known)
+                    || (sourceIsNewer && readGeneration(value) == readGeneration(known))) {
                 target.put(key, value);
             }
             return true;

@@ -55,7 +55,7 @@ public final class ClientApi {
         new LoginEndpoints(context, accounts, devices).addRoutes(routes);
 
         router.setInterceptor(new CatchUpInterceptor(context, routes));
-        RoomAccess rooms = new RoomAccess(context);
+        RoomAccess rooms = new RoomAccess(context, accounts);
         RemoteQueries queries = new RemoteQueries(context);
         Profiles profiles = new Profiles(context, rooms, accounts, queries);
         Aliases aliases = new Aliases(context, rooms, queries);

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete HTTP request. Accessors throw {@link MatrixException} for a missing or malformed value. */
 public final class Request {
+    /** Some proxies append the client's port to its address in {@code X-Forwarded-For}. */
+    private static final Pattern ADDRESS_WITH_PORT = Pattern.compile("^(\\[[^\\]]*]|[^:]*):[0-9]{1,5}$");
+
     private static final String BEARER_PREFIX = "Bearer ";
     private static final Pattern INTEGER = Pattern.compile("[0-9]{1,18}");
 
@@ -176,7 +179,8 @@ public final class Request {
         if (trustedProxies.contains(address)) {
             String[] hops = String.join(",", headers.getAll("x-forwarded-for")).split(",", -1);
             for (int i = hops.length - 1; i >= 0 && trustedProxies.contains(address); i--) {
-                InetAddress hop = NetUtil.createInetAddressFromIpAddressString(hops[i].strip());
+                InetAddress hop = NetUtil.createInetAddressFromIpAddressString(
+                        ADDRESS_WITH_PORT.matcher(hops[i].strip()).replaceFirst("$1"));
                 if (hop == null) {
                     break;
                 }

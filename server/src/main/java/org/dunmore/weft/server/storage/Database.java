@@ -69,6 +69,7 @@ public final class Database implements AutoCloseable {
     private @Nullable WriteBatch reusedBatch;
     private @Nullable CommitMarker marker;
     private final RunHistory history;
+    private final RunHistory maxHistory;
     private final boolean copied;
     private final boolean mayLackWrites;
     private volatile boolean closing;
@@ -131,6 +132,9 @@ public final class Database implements AutoCloseable {
                     new OverlayStore(this),
                     Math.max(0, rocks.getLatestSequenceNumber() - purgeWriteCount),
                     readDatabaseId());
+            maxHistory = purgeWriteCount == 0
+                    ? history
+                    : RunHistory.readFrom(new OverlayStore(this), rocks.getLatestSequenceNumber(), readDatabaseId());
             copied = confirmed != null && isCopy(confirmed);
             mayLackWrites = damage != null || copied || (confirmed == null && version > 0);
             if (mode == Mode.SERVE) {
@@ -182,6 +186,11 @@ public final class Database implements AutoCloseable {
     /** Returns the history at the time of opening. */
     public RunHistory getHistory() {
         return history;
+    }
+
+    /** Returns the upper bound of the history of a format 5 backup, whose lower bound is {@link #getHistory}. */
+    public RunHistory getMaxHistory() {
+        return maxHistory;
     }
 
     /** Returns whether the directory, at the time of opening, was damaged, a backup or a copy. */

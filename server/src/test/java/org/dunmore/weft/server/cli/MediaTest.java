@@ -268,6 +268,34 @@ class MediaTest extends FederationFixture {
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadOutlastsTheLossOfTheDatabase(boolean isCopiedBack) throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "backup", directory.resolve("backup"));
+        String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, roomId, uri);
+        awaitEqualRooms();
+        federation.stopServer("north");
+        Files.delete(directory.resolve("north/data/CURRENT"));
+        if (isCopiedBack) {
+            Files.move(getUploadPath("north", uri), directory.resolve("upload"));
+        }
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+        awaitEqualRooms();
+        if (isCopiedBack) {
+            federation.stopServer("north");
+            Files.createDirectories(getMediaDirectory("north").resolve("uploads"));
+            Files.move(directory.resolve("upload"), getUploadPath("north", uri));
+            federation.startServer("north");
+            TrainingRun.sendMessages(alice, roomId, 1);
+            awaitEqualRooms();
+        }
+
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+    }
+
     @Test
     void recoveryDefersOnlyTheDeletionOfOlderUploadsAndEraseNamesThem() throws Exception {
         addSouth();

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,31 @@ final class ApiFixture implements TimeSource, CommitGate {
         SigningKey key = SigningKey.generate();
         identity = new ServerIdentity(AUTHORITY.issueCertificate(serverName, key.getPublicKey(), 1), key);
         restartServer(ServerConfig.Registration.OPEN, false);
+    }
+
+    /** Starts a server with the key and the clock of {@code original} on a copy of {@code data}. */
+    ApiFixture(ApiFixture original, MemoryStore data) {
+        serverName = original.serverName;
+        identity = original.identity;
+        nowMillis = original.nowMillis;
+        gateway.recovery = original.gateway.recovery;
+        original.gateway.invitesByUser.forEach(
+                (userId, invites) -> gateway.invitesByUser.put(userId, new ArrayList<>(invites)));
+        copyStore(data, store);
+        restartServer();
+    }
+
+    static MemoryStore copyStore(MemoryStore source, MemoryStore target) {
+        source.scan(new byte[0], new byte[] {-1}, (key, value) -> {
+            target.put(key, value);
+            return true;
+        });
+        return target;
+    }
+
+    /** Waits for the tasks that the event loop has scheduled for the next {@code delayMillis}. */
+    static void awaitScheduledTasks(long delayMillis) {
+        EVENT_LOOP.schedule(() -> {}, delayMillis, TimeUnit.MILLISECONDS).syncUninterruptibly();
     }
 
     /** Discards everything but the store. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -12,6 +13,7 @@ import org.dunmore.weft.server.config.ServerConfig.Registration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrationTest {
     private final ApiFixture server = new ApiFixture("a.test");
@@ -186,6 +188,35 @@ class RegistrationTest {
         restored.pullFrom(server, roomId);
 
         user.get("/rooms/" + roomId + "/state").assertOk();
+    }
+
+    @Test
+    void returnOfAJoinThatFollowedABackwardClockStepLocksNothing() {
+        User user = server.registerUser("doctor");
+        MemoryStore backup = ApiFixture.copyStore(server.store, new MemoryStore());
+        server.nowMillis -= 86_400_000;
+        String roomId = user.createRoom("{}");
+        ApiFixture restored = new ApiFixture(server, backup);
+
+        restored.pullFrom(server, roomId);
+
+        restored.new User(user.id, user.accessToken)
+                .get("/rooms/" + roomId + "/state")
+                .assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("after a restart that knows a peer, only timestamps order a registration and a returned join")
+    void accountOfAWipedServerWithASlowClockIsLockedAfterARestart() {
+        String roomId = server.registerUser("doctor").createRoom("{}");
+        ApiFixture wiped = new ApiFixture("a.test");
+        wiped.nowMillis -= 86_400_000;
+        User stranger = wiped.registerUser("doctor");
+        wiped.restartServer();
+
+        wiped.pullFrom(server, roomId);
+
+        assertThat(stranger.get("/rooms/" + roomId + "/state").status()).isNotEqualTo(200);
     }
 
     private static String createTokenRequest(String name, String token) {

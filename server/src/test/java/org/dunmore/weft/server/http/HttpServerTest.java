@@ -290,6 +290,8 @@ class HttpServerTest implements CommitGate {
                         "192.0.2.1\r\nx-forwarded-for: 192.0.2.3, 192.0.2.9", "192.0.2.3",
                         "192.0.2.1, unknown", "127.0.0.1",
                         "", "127.0.0.1",
+                        "192.0.2.1:50123, 192.0.2.9:443", "192.0.2.1",
+                        "[2001:db8:0:2::7]:50123", "20010db800000002",
                         "2001:db8:0:1::7", "20010db800000001")
                 .forEach((header, expectedId) -> assertThat(
                                 assertDoesNotThrow(() -> exchangeMessages(request.formatted("127.0.0.1", header))))

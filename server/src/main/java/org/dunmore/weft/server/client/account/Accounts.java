@@ -1,19 +1,24 @@
 package org.dunmore.weft.server.client.account;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -21,6 +26,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
@@ -38,21 +44,12 @@ public final class Accounts {
     private static final Logger LOG = LoggerFactory.getLogger(Accounts.class);
     private static final String OPERATOR_CLIENT_ID = "operator";
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
-    private static final String DEACTIVATED = "deactivated";
-
-    /** Marks a deactivation from a backup, which a lost reactivation may have followed. */
-    private static final String UNCONFIRMED = "unconfirmed";
-
-    /** Counts the reactivations that followed the end of all memberships. */
-    private static final String REACTIVATION_COUNT = "reactivation_count";
-
-    /** Marks an account whose memberships are those of a backup from before its reactivation. */
-    private static final String STALE_MEMBERSHIPS = "stale_memberships";
 
     /** When a client registered the account. Absent once the operator has chosen the account's holder. */
     private static final String REGISTRATION_MILLIS = "registration_ts";
 
-    private static final String DEACTIVATION_MILLIS = "deactivation_ts";
+    /** Repeats that time in a member event whose timestamp precedes it, because the clock has stepped back. */
+    private static final String REGISTRATION_CONTENT_KEY = "org.dunmore.weft.registration_ts";
 
     /** Marks an account that a client registered although a lost account had its user ID. */
     private static final String LOCKED = "locked";
@@ -61,13 +58,13 @@ public final class Accounts {
     private final Devices devices;
     private final JsonTable accounts;
     private final PasswordHasher hasher;
-    private final Set<String> deactivatedUserIds = new TreeSet<>();
-    private final Set<String> unconfirmedUserIds = new TreeSet<>();
+    private final Map<String, Deactivations> deactivationsByUser = new TreeMap<>();
 
     /** The users whose registration or deactivation follows all lost events, whatever the timestamps are. */
     private final Set<String> changedAfterLossUserIds = new HashSet<>();
 
     private Runnable deactivationListener = () -> {};
+    private Consumer<String> reactivationListener = _ -> {};
     private Predicate<String> hasMembership = _ -> false;
 
     public Accounts(ServerContext context, Devices devices) {
@@ -80,15 +77,10 @@ public final class Accounts {
             if (startedAsNew) {
                 changedAfterLossUserIds.add(account.get("user_id").stringValue());
             }
-            if (account.has(DEACTIVATED)) {
-                deactivatedUserIds.add(account.get("user_id").stringValue());
-            }
-            if (account.has(UNCONFIRMED)) {
-                unconfirmedUserIds.add(account.get("user_id").stringValue());
-            }
+            cacheDeactivations(account);
         });
         // The logins of a backup outlast copyDeactivations.
-        deactivatedUserIds.forEach(userId -> devices.deleteAllDevices(userId, null));
+        listDeactivatedUserIds().forEach(userId -> devices.deleteAllDevices(userId, null));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
     }
 
@@ -96,58 +88,66 @@ public final class Accounts {
     public static void copyDeactivations(KeyValueStore source, KeyValueStore target) {
         JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
         new JsonTable(source, Table.ACCOUNTS).forEach(account -> {
-            if (account.has(DEACTIVATED)) {
-                targetAccounts.put(account, account.get("user_id").stringValue());
+            String userId = account.get("user_id").stringValue();
+            Deactivations copied = Deactivations.readFrom(account);
+            Deactivations known = Deactivations.readFrom(targetAccounts.find(userId));
+            if (copied != null && !copied.isActive() && (known == null || !known.followsDeactivation(copied))) {
+                targetAccounts.put(account, userId);
             }
         });
     }
 
-    /** Keeps the deactivations in the store of a stopped server from ending memberships until they are repeated. */
+    /** Records in the store of a stopped server that a lost reactivation may have followed each deactivation. */
     public static void markDeactivationsUnconfirmed(KeyValueStore store) {
         JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
         for (ObjectNode account : accounts.list()) {
-            if (account.has(DEACTIVATED)) {
+            if (account.has(Deactivations.DEACTIVATED)) {
                 accounts.put(
-                        account.put(UNCONFIRMED, true), account.get("user_id").stringValue());
+                        account.put(Deactivations.UNCONFIRMED, true),
+                        account.get("user_id").stringValue());
             }
         }
     }
 
     /** Makes the accounts, logins and registration tokens of a stopped server, {@code target}, those of {@code source}. */
     public static void copyCredentials(KeyValueStore source, KeyValueStore target) {
-        JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
-        List<ObjectNode> reactivatedAccounts = new JsonTable(source, Table.ACCOUNTS)
-                .list().stream()
-                        .filter(account -> getReactivationCount(account)
-                                > getReactivationCount(targetAccounts.find(
-                                        account.get("user_id").stringValue())))
-                        .toList();
         for (Table table : List.of(Table.ACCOUNTS, Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS)) {
             List<byte[]> keys = new ArrayList<>();
             target.scanPrefix(table.createKey(), (key, _) -> keys.add(key));
             keys.forEach(target::delete);
             source.copyPrefix(table.createKey(), target);
         }
-        reactivatedAccounts.forEach(account -> targetAccounts.put(
-                account.put(STALE_MEMBERSHIPS, true), account.get("user_id").stringValue()));
         // A device's number identifies its transactions, so none may be issued twice.
         new Counter(target, Devices.COUNTER_NAME).raiseValue(new Counter(source, Devices.COUNTER_NAME).getValue());
     }
 
-    private static int getReactivationCount(@Nullable ObjectNode account) {
-        return account == null ? 0 : account.path(REACTIVATION_COUNT).asInt(0);
-    }
-
-    /** Returns, once after a restore, the users whose stored memberships all ended before a later reactivation. */
-    public List<String> takeUsersWithStaleMemberships() {
-        List<String> userIds = new ArrayList<>();
-        for (ObjectNode account : accounts.list()) {
-            if (account.remove(STALE_MEMBERSHIPS) != null) {
-                userIds.add(account.get("user_id").stringValue());
-                accounts.put(account, userIds.getLast());
+    /**
+     * Returns whether the accounts and logins in {@code source} show that it is no older than {@code target}, a store of the
+     * same run. No account is ever deleted, and only a login, which raises the device counter, adds an access token.
+     */
+    public static boolean hasCurrentCredentials(KeyValueStore source, KeyValueStore target) {
+        JsonTable sourceAccounts = new JsonTable(source, Table.ACCOUNTS);
+        List<ObjectNode> targetAccounts = new JsonTable(target, Table.ACCOUNTS).list();
+        for (ObjectNode account : targetAccounts) {
+            ObjectNode other = sourceAccounts.find(account.get("user_id").stringValue());
+            if (other == null || (account.has(Deactivations.DEACTIVATED) && !other.has(Deactivations.DEACTIVATED))) {
+                return false;
             }
         }
-        return userIds;
+        long addedLoginCount = new Counter(source, Devices.COUNTER_NAME).getValue()
+                - new Counter(target, Devices.COUNTER_NAME).getValue();
+        if (addedLoginCount != 0) {
+            return addedLoginCount > 0;
+        }
+        int endedLoginCount = new JsonTable(target, Table.ACCESS_TOKENS).list().size()
+                - new JsonTable(source, Table.ACCESS_TOKENS).list().size();
+        if (endedLoginCount != 0) {
+            return endedLoginCount > 0;
+        }
+        return sourceAccounts.list().size() > targetAccounts.size()
+                || Stream.of(Table.ACCOUNTS, Table.REGISTRATION_TOKENS)
+                        .allMatch(table ->
+                                new JsonTable(source, table).list().equals(new JsonTable(target, table).list()));
     }
 
     /** Creates an account for the operator, even one that stored history names, and returns the user ID. */
@@ -164,7 +164,7 @@ public final class Accounts {
     public CompletableFuture<Void> resetPassword(String localpart, String password) {
         String userId = getExistingUserId(localpart);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenAccept(passwordHash -> {
-            if (deactivatedUserIds.contains(userId)) {
+            if (isDeactivated(userId)) {
                 throw new MatrixException(
                         403,
                         "M_USER_DEACTIVATED",
@@ -178,14 +178,8 @@ public final class Accounts {
     /** Deletes the password and all logins, keeps the user ID reserved, and returns it. It works on a full disk. */
     public String deactivateUser(String localpart) {
         String userId = getExistingUserId(localpart);
-        accounts.put(
-                createAccount(userId)
-                        .put(DEACTIVATED, true)
-                        .put(DEACTIVATION_MILLIS, context.time().getWallMillis()),
-                userId);
+        storeAccount(createAccount(userId, Deactivations.appendDeactivation(deactivationsByUser.get(userId))), null);
         changedAfterLossUserIds.add(userId);
-        deactivatedUserIds.add(userId);
-        unconfirmedUserIds.remove(userId);
         devices.deleteAllDevices(userId, null);
         deactivationListener.run();
         return userId;
@@ -194,26 +188,30 @@ public final class Accounts {
     public CompletableFuture<Void> reactivateUser(String localpart, String password) {
         String userId = getExistingUserId(localpart);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenAccept(passwordHash -> {
-            if (!deactivatedUserIds.contains(userId)) {
+            if (!isDeactivated(userId)) {
                 throw MatrixException.createInvalidParameterError("user " + userId + " is not deactivated");
             }
-            if (!unconfirmedUserIds.contains(userId) && hasMembership.test(userId)) {
+            if (isDeactivationConfirmed(userId) && hasMembership.test(userId)) {
                 ClientErrors.requireStorage(context);
                 deactivationListener.run();
                 throw new MatrixException(
                         409, "M_UNKNOWN", "user " + userId + " has not yet left all rooms; repeat the command later");
             }
-            if (!hasMembership.test(userId)) {
-                ObjectNode account = createAccount(userId);
-                accounts.put(account.put(REACTIVATION_COUNT, getReactivationCount(account) + 1), userId);
+            if (isDeactivationConfirmed(userId)) {
+                reactivationListener.accept(userId);
             }
-            deactivatedUserIds.remove(userId);
-            storeAccount(createAccount(userId), passwordHash);
+            Deactivations deactivations = Objects.requireNonNull(deactivationsByUser.get(userId));
+            storeAccount(createAccount(userId, deactivations.appendReactivation()), passwordHash);
         });
     }
 
     public void setDeactivationListener(Runnable listener) {
         deactivationListener = listener;
+    }
+
+    /** Sets the callback that runs before a confirmed deactivation ends, and calls {@link #recordEndedEvents}. */
+    public void setReactivationListener(Consumer<String> listener) {
+        reactivationListener = listener;
     }
 
     /** Sets the test for whether a user has a room or an invite left, which prevents a reactivation. */
@@ -222,16 +220,65 @@ public final class Accounts {
     }
 
     public List<String> listDeactivatedUserIds() {
-        return List.copyOf(deactivatedUserIds);
+        return deactivationsByUser.keySet().stream().filter(this::isDeactivated).toList();
     }
 
-    /** Returns the deactivated users who must leave their rooms. A leave cannot be undone, so a doubtful case is omitted. */
-    public List<String> listConfirmedDeactivations() {
-        return deactivatedUserIds.stream().filter(this::isDeactivationConfirmed).toList();
+    /** Returns the deactivated and the reactivated users. */
+    public List<String> listUsersWithDeactivations() {
+        return List.copyOf(deactivationsByUser.keySet());
     }
 
-    public boolean isDeactivationConfirmed(String userId) {
-        return deactivatedUserIds.contains(userId) && !unconfirmedUserIds.contains(userId);
+    public boolean isDeactivated(String userId) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && !deactivations.isActive();
+    }
+
+    public boolean isReactivated(String userId) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && deactivations.isActive();
+    }
+
+    private boolean isDeactivationConfirmed(String userId) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && deactivations.isConfirmed();
+    }
+
+    /** Returns whether a deactivation of {@code userId} ends the join, invite or knock with {@code eventId} and {@code body}. */
+    public boolean isMembershipEnded(String userId, EventId eventId, EventBody body) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && deactivations.endsMembership(eventId, body);
+    }
+
+    /** Records that the member events {@code eventIds} stay ended after a reactivation of {@code userId}. */
+    public void recordEndedEvents(String userId, Collection<EventId> eventIds) {
+        Deactivations deactivations = Objects.requireNonNull(deactivationsByUser.get(userId));
+        storeAccount(
+                deactivations.appendEndedEvents(eventIds).writeTo(Objects.requireNonNull(accounts.find(userId))), null);
+    }
+
+    /** Returns {@code body}, with the fields that order a user's own member event after the account's last change. */
+    public EventBody addOrderFields(EventBody body) {
+        ObjectNode account = isOwnMemberEvent(body) ? accounts.find(body.sender()) : null;
+        if (account == null) {
+            return body;
+        }
+        ObjectNode fields = JsonFields.createObject();
+        Deactivations deactivations = deactivationsByUser.get(body.sender());
+        if (deactivations != null && deactivations.isActive()) {
+            deactivations.addIdsTo(fields);
+        }
+        if (account.has(REGISTRATION_MILLIS)
+                && context.time().getWallMillis()
+                        < account.get(REGISTRATION_MILLIS).longValue()) {
+            fields.set(REGISTRATION_CONTENT_KEY, account.get(REGISTRATION_MILLIS));
+        }
+        ObjectNode content = fields.isEmpty() ? null : Json.parseObject(body.content());
+        if (content == null) {
+            return body;
+        }
+        byte[] encodedContent = JsonFields.serializeValue(content.setAll(fields));
+        JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
+        return new EventBody(body.sender(), body.type(), body.stateKey(), encodedContent);
     }
 
     public boolean isLocked(String userId) {
@@ -240,7 +287,7 @@ public final class Accounts {
     }
 
     public boolean isActive(String userId) {
-        return !deactivatedUserIds.contains(userId) && hasUser(userId);
+        return !isDeactivated(userId) && hasUser(userId);
     }
 
     public List<String> listUserIds() {
@@ -316,31 +363,45 @@ public final class Accounts {
     private void handleReturnedEvent(StoredEvent event) {
         String userId = event.getSender();
         ObjectNode account = accounts.find(userId);
-        if (account == null || account.has(LOCKED)) {
+        if (account == null || account.has(LOCKED) || !isOwnMemberEvent(event.getBody())) {
             return;
         }
+        Deactivations deactivations = deactivationsByUser.get(userId);
         boolean precedesChange = changedAfterLossUserIds.contains(userId);
         if (account.has(REGISTRATION_MILLIS)
                 && (precedesChange
-                        || event.getTimestamp()
-                                < account.get(REGISTRATION_MILLIS).longValue())) {
+                        || precedesRegistration(
+                                event, account.get(REGISTRATION_MILLIS).longValue()))) {
             LOG.warn(
                     "locked {}: a lost account had this user ID, and its rooms are returning."
                             + " \"weft user reset-password\" gives them to their owner",
                     userId);
             accounts.put(account.put(LOCKED, true), userId);
             devices.deleteAllDevices(userId, null);
-        } else if (isDeactivationConfirmed(userId)
-                && !precedesChange
-                && event.getTimestamp() > account.path(DEACTIVATION_MILLIS).longValue(0)
-                && isJoin(event)) {
+        } else if (deactivations != null
+                && deactivations.isConfirmed()
+                && isJoin(event)
+                && (deactivations.isOrderKnown(event.getBody())
+                        ? deactivations.isListedIn(event.getBody())
+                        : !precedesChange)) {
             LOG.warn(
                     "a join of the deactivated user {} has returned, so a reactivation may be lost."
                             + " Repeat \"weft user reactivate\" or \"weft user deactivate\"",
                     userId);
-            accounts.put(account.put(UNCONFIRMED, true), userId);
-            unconfirmedUserIds.add(userId);
+            storeAccount(account.put(Deactivations.UNCONFIRMED, true), null);
         }
+    }
+
+    private static boolean precedesRegistration(StoredEvent event, long registrationMillis) {
+        return event.getTimestamp() < registrationMillis
+                && Contents.parseContent(event.getBody())
+                                .path(REGISTRATION_CONTENT_KEY)
+                                .longValue(-1)
+                        != registrationMillis;
+    }
+
+    private static boolean isOwnMemberEvent(EventBody body) {
+        return body.type().equals(EventTypes.MEMBER) && body.sender().equals(body.stateKey());
     }
 
     private static boolean isJoin(StoredEvent memberEvent) {
@@ -383,13 +444,21 @@ public final class Accounts {
     private void storeAccount(ObjectNode account, @Nullable ObjectNode passwordHash) {
         String userId = account.get("user_id").stringValue();
         accounts.put(passwordHash == null ? account : account.set("argon2id", passwordHash), userId);
+        cacheDeactivations(account);
+    }
+
+    private void cacheDeactivations(ObjectNode account) {
+        deactivationsByUser.compute(account.get("user_id").stringValue(), (_, _) -> Deactivations.readFrom(account));
     }
 
     /** Returns an account with only the fields that outlast a deactivation and a reset of the password. */
     private ObjectNode createAccount(String userId) {
+        return createAccount(userId, deactivationsByUser.get(userId));
+    }
+
+    private static ObjectNode createAccount(String userId, @Nullable Deactivations deactivations) {
         ObjectNode account = JsonFields.createObject().put("user_id", userId);
-        int reactivationCount = getReactivationCount(accounts.find(userId));
-        return reactivationCount == 0 ? account : account.put(REACTIVATION_COUNT, reactivationCount);
+        return deactivations == null ? account : deactivations.writeTo(account);
     }
 
     private String getExistingUserId(String localpart) {

@@ -69,7 +69,7 @@ public final class CreateRoomEndpoint {
         Room room =
                 context.rooms().createRoom(session.userId(), events.getFirst().content());
         context.gateway().getRecovery().recordAuthoredEvent(room, room.getEvent(0));
-        events.subList(1, events.size()).forEach(event -> context.rooms().authorEvent(room, event));
+        events.subList(1, events.size()).forEach(event -> memberships.appendInitialEvent(room, event));
         if (alias != null) {
             aliases.storeAlias(alias, room.getId(), session.userId());
         }

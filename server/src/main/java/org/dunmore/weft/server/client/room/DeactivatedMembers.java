@@ -1,24 +1,30 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes deactivated users leave their rooms and decline their invites. The sweep repeats, because a restart or a full
- * disk can interrupt it, and a later invite, a join in progress or a heal can bring a membership back.
+ * Writes the leaves for the memberships and invites that a deactivation has ended. The sweep repeats, also after a
+ * reactivation, because a restart or a full disk can interrupt it, and a heal or a restore can bring a membership back.
  */
 final class DeactivatedMembers {
     private static final Logger LOG = LoggerFactory.getLogger(DeactivatedMembers.class);
@@ -28,7 +34,7 @@ final class DeactivatedMembers {
     private final Accounts accounts;
     private final Memberships memberships;
 
-    /** The state frontier at which each room last had no deactivated member. */
+    /** The state frontier at which each room last had no ended membership. */
     private final Map<RoomId, Integer> sweptFrontiers = new HashMap<>();
 
     private final Set<Leave> pendingLeaves = new HashSet<>();
@@ -47,17 +53,31 @@ final class DeactivatedMembers {
             sweepRooms();
         });
         accounts.setMembershipPredicate(this::hasMembership);
-        var _ = context.eventLoop()
-                .scheduleWithFixedDelay(this::sweepRooms, SWEEP_PERIOD_SECONDS, SWEEP_PERIOD_SECONDS, TimeUnit.SECONDS);
+        accounts.setReactivationListener(this::recordEndedEvents);
+        context.rooms()
+                .setHiddenMemberPredicate(
+                        (room, member) -> accounts.isReactivated(member.getStateKey()) && isEnded(room, member));
+        var _ = context.eventLoop().scheduleWithFixedDelay(this::sweepRooms, 0, SWEEP_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
     private void sweepRooms() {
-        List<String> userIds = accounts.listConfirmedDeactivations();
+        List<String> userIds = accounts.listUsersWithDeactivations();
         if (userIds.isEmpty() || !context.commitGate().isStorageAvailable()) {
             return;
         }
         for (String userId : userIds) {
-            context.gateway().getInvites(userId).forEach(invite -> scheduleLeave(new Leave(userId, invite.roomId())));
+            for (RemoteInvite invite : List.copyOf(context.gateway().getInvites(userId))) {
+                if (!isEnded(userId, invite)) {
+                    continue;
+                }
+                if (accounts.isReactivated(userId)) {
+                    // This hides the invite at once. The leave follows the room's history, and spares a later
+                    // membership.
+                    var _ = memberships.leaveRoom(invite.roomId(), userId, null);
+                } else {
+                    scheduleLeave(new Leave(userId, invite.roomId()));
+                }
+            }
         }
         for (Room room : context.rooms().getRooms()) {
             if (!Objects.equals(sweptFrontiers.get(room.getId()), room.getCurrentFrontier())) {
@@ -72,32 +92,69 @@ final class DeactivatedMembers {
         }
     }
 
+    /** A leave that waits for the recovery prevents no reactivation, because its room is hidden from the account. */
     private boolean hasMembership(String userId) {
-        return !context.gateway().getInvites(userId).isEmpty()
-                || context.rooms().getRooms().stream().anyMatch(room -> needsLeave(userId, room));
+        return context.gateway().getInvites(userId).stream().anyMatch(invite -> !mayLackEvents(invite.roomId()))
+                || context.rooms().getRooms().stream()
+                        .anyMatch(room -> needsLeave(userId, room) && !mayLackEvents(room.getId()));
+    }
+
+    /** Records every invite, because a backup may show any of them as pending, and the last join of each room. */
+    private void recordEndedEvents(String userId) {
+        List<EventId> eventIds = new ArrayList<>();
+        for (Room room : context.rooms().getRooms()) {
+            boolean hasJoin = false;
+            for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
+                    event != null;
+                    event = event.getReplacedEvent()) {
+                boolean isJoin = event.getMembership() == Membership.JOIN;
+                if (isJoin ? !hasJoin : Memberships.isPresent(event.getMembership())) {
+                    eventIds.add(event.getId());
+                }
+                hasJoin |= isJoin;
+            }
+        }
+        context.gateway().getInvites(userId).forEach(invite -> eventIds.add(invite.eventId()));
+        accounts.recordEndedEvents(userId, eventIds);
     }
 
     private boolean needsLeave(String userId, Room room) {
-        Membership membership = room.getCurrentState().getMembership(userId);
-        return Memberships.isPresent(membership)
-                && !(membership == Membership.INVITE && memberships.isInviteDeclined(userId, room));
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null
+                && isEnded(room, member)
+                && !(member.getMembership() == Membership.INVITE && memberships.isInviteDeclined(userId, room));
+    }
+
+    private boolean isEnded(Room room, StateEvent member) {
+        return Memberships.isPresent(member.getMembership())
+                && accounts.isMembershipEnded(
+                        member.getStateKey(),
+                        member.getId(),
+                        room.getEvent(member.getPosition()).getBody());
+    }
+
+    private boolean isEnded(String userId, RemoteInvite invite) {
+        return accounts.isMembershipEnded(
+                userId, invite.eventId(), invite.strippedState().getLast());
+    }
+
+    /** A lost leave or a later join may then return, and a second leave would undo that join or the user's invites. */
+    private boolean mayLackEvents(RoomId roomId) {
+        return context.gateway().getRecovery().mayLackEvents(roomId);
     }
 
     /** Leaves are a millisecond apart, so that a user with many rooms does not stall the event loop. */
     private void scheduleLeave(Leave leave) {
-        if (pendingLeaves.add(leave)) {
+        if (!mayLackEvents(leave.roomId) && pendingLeaves.add(leave)) {
             var _ = context.eventLoop()
                     .schedule(() -> authorLeave(leave), pendingLeaves.size() - 1, TimeUnit.MILLISECONDS);
         }
     }
 
-    /** The recovery of the room can return a join that makes the deactivation doubtful. */
     private void authorLeave(Leave leave) {
         var _ = context.gateway()
                 .prepareSend(leave.roomId)
-                .thenCompose(_ -> accounts.isDeactivationConfirmed(leave.userId)
-                        ? memberships.leaveRoom(leave.roomId, leave.userId, null)
-                        : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> leaveIfEnded(leave))
                 .whenComplete((_, failure) -> {
                     pendingLeaves.remove(leave);
                     if (failure != null) {
@@ -108,5 +165,19 @@ final class DeactivatedMembers {
                                 failure);
                     }
                 });
+    }
+
+    /** The wait for the room can return later events, or reveal a data loss. */
+    private CompletableFuture<Void> leaveIfEnded(Leave leave) {
+        Optional<RemoteInvite> invite = memberships.findRemoteInvite(leave.userId, leave.roomId);
+        Room room = context.rooms().findRoom(leave.roomId);
+        boolean isEnded = invite.isPresent()
+                ? isEnded(leave.userId, invite.get())
+                : room != null && needsLeave(leave.userId, room);
+        if (!isEnded || mayLackEvents(leave.roomId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        invite.ifPresent(ended -> accounts.recordEndedEvents(leave.userId, List.of(ended.eventId())));
+        return memberships.leaveRoom(leave.roomId, leave.userId, null);
     }
 }

@@ -89,20 +89,6 @@ final class DeferredLeaves {
         if (member == null || member.getSender().equals(userId) || Memberships.isPresent(member.getMembership())) {
             return;
         }
-        storeLeave(room, userId, reason);
-    }
-
-    /**
-     * Ends the stored memberships of a user whose leaves a restore has removed. A leave is written only after the room's
-     * recovery, and not if a later join has come back.
-     */
-    void repeatLostLeaves(String userId) {
-        context.rooms().getRooms().stream()
-                .filter(room -> Memberships.isPresent(room.getCurrentState().getMembership(userId)))
-                .forEach(room -> storeLeave(room, userId, null));
-    }
-
-    private void storeLeave(Room room, String userId, @Nullable String reason) {
         JsonFields.requireMaxBytes("reason", Objects.requireNonNullElse(reason, ""), MAX_REASON_BYTES);
         Leave earlier = getLeaves(room.getId()).get(userId);
         Leave leave = new Leave(room.getLength(), reason == null && earlier != null ? earlier.reason : reason);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -42,7 +43,6 @@ public final class Memberships {
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         declinedInvites = new DeclinedInvites(context, rooms);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
-        accounts.takeUsersWithStaleMemberships().forEach(deferredLeaves::repeatLostLeaves);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
     }
@@ -130,10 +130,16 @@ public final class Memberships {
             throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
         }
         if (room != null && membership != Membership.NONE) {
-            forgottenRooms.put(
-                    JsonFields.createObject().put("room_length", room.getLength()), userId, roomId.toString());
+            markForgotten(room, userId);
             deferredLeaves.addLeave(room, userId, null);
         }
+    }
+
+    private void markForgotten(Room room, String userId) {
+        forgottenRooms.put(
+                JsonFields.createObject().put("room_length", room.getLength()),
+                userId,
+                room.getId().toString());
     }
 
     void changeMembership(Room room, String sender, String target, Membership membership, @Nullable String reason) {
@@ -143,7 +149,12 @@ public final class Memberships {
 
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
         validateInvite(target, content, room.getServers().isFederated());
+        boolean wasHidden = room.isMemberHidden(target);
         StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
+        if (wasHidden && !isPresent(room.getCurrentState().getMembership(target))) {
+            // A former member could read the events that arrived between the deactivation and this one.
+            markForgotten(room, target);
+        }
         if (sender.equals(target)) {
             if (!RoomAccess.isJoined(room, target)) {
                 pendingJoins.recordLeave(target, room.getId());
@@ -151,6 +162,11 @@ public final class Memberships {
             context.gateway().deleteInvite(target, room.getId());
         }
         return event;
+    }
+
+    /** Appends a planned event of a new room, which may be the creator's join. */
+    void appendInitialEvent(Room room, EventBody body) {
+        rooms.appendEvent(room, body);
     }
 
     /** Returns the content of a member event, with the display name of a local user who joins or is invited. */
@@ -182,7 +198,7 @@ public final class Memberships {
         return membership == Membership.JOIN || membership == Membership.INVITE || membership == Membership.KNOCK;
     }
 
-    private Optional<RoomGateway.RemoteInvite> findRemoteInvite(String userId, RoomId roomId) {
+    Optional<RoomGateway.RemoteInvite> findRemoteInvite(String userId, RoomId roomId) {
         return context.gateway().getInvites(userId).stream()
                 .filter(invite -> invite.roomId().equals(roomId))
                 .findAny();

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -27,9 +28,11 @@ import tools.jackson.databind.node.ObjectNode;
 /** Finds rooms for a request, and authors events in them. */
 public final class RoomAccess {
     private final ServerContext context;
+    private final Accounts accounts;
 
-    public RoomAccess(ServerContext context) {
+    public RoomAccess(ServerContext context, Accounts accounts) {
         this.context = context;
+        this.accounts = accounts;
     }
 
     public static RoomId parseRoomId(Request request) {
@@ -101,15 +104,28 @@ public final class RoomAccess {
     /** Appends an event to a room from {@link #prepareRoom}. */
     public StoredEvent authorEvent(
             Room room, String sender, String type, @Nullable String stateKey, ObjectNode content) {
+        boolean isOwnMembership = type.equals(EventTypes.MEMBER) && sender.equals(stateKey);
+        if (room.isMemberHidden(sender) && !(isOwnMembership && isOpenToNonMembers(room, content))) {
+            throw createNotJoinedError();
+        }
         try {
-            StoredEvent event = context.rooms().authorEvent(room, createBody(sender, type, stateKey, content));
+            StoredEvent event = appendEvent(room, createBody(sender, type, stateKey, content));
             context.gateway().getRecovery().recordAuthoredEvent(room, event);
             return event;
         } catch (UnauthorizedException e) {
             // The broken rule may describe the room, such as by naming a creator.
-            boolean isOwnMembership = type.equals(EventTypes.MEMBER) && sender.equals(stateKey);
             throw isOwnMembership || isJoined(room, sender) ? e : createNotJoinedError();
         }
+    }
+
+    StoredEvent appendEvent(Room room, EventBody body) {
+        return context.rooms().authorEvent(room, accounts.addOrderFields(body));
+    }
+
+    /** Returns whether a user's own member event with {@code content} needs no right from an earlier membership. */
+    private static boolean isOpenToNonMembers(Room room, ObjectNode content) {
+        return Membership.parse(content.path("membership").stringValue("")) == Membership.LEAVE
+                || room.getCurrentState().getJoinRule().equals("public");
     }
 
     static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
@@ -141,7 +157,7 @@ public final class RoomAccess {
     }
 
     static boolean isJoined(Room room, String userId) {
-        return room.getCurrentState().getMembership(userId) == Membership.JOIN;
+        return room.getCurrentState().getMembership(userId) == Membership.JOIN && !room.isMemberHidden(userId);
     }
 
     private Room getRoom(RoomId roomId) {

@@ -1,0 +1,129 @@
+package org.dunmore.weft.server.client.account;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.view.Contents;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The deactivations of one account, and the rule for which memberships they end. Each has a random ID, which the user's
+ * later joins list. That orders a join and a deactivation without a clock, whichever of them a data loss has removed.
+ *
+ * @param ids the IDs of the latest deactivations, oldest first
+ * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
+ * @param isActive whether a reactivation has followed the last deactivation
+ * @param isUnconfirmed whether a lost reactivation may have followed it
+ */
+record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActive, boolean isUnconfirmed) {
+    static final String DEACTIVATED = "deactivated";
+    static final String UNCONFIRMED = "unconfirmed";
+
+    private static final String IDS = "deactivation_ids";
+    private static final String ENDED_EVENT_IDS = "ended_event_ids";
+    private static final String CONTENT_KEY = "org.dunmore.weft.deactivations";
+
+    /** Stands for a deactivation of data format 5 or earlier. A join after its reactivation may list no ID. */
+    private static final String LEGACY_ID = "0";
+
+    private static final int ID_BYTES = 6;
+    private static final int MAX_ID_COUNT = 64;
+    private static final int MAX_ENDED_EVENT_COUNT = 4096;
+
+    /** Returns null if {@code account} is null or records no deactivation. */
+    static @Nullable Deactivations readFrom(@Nullable ObjectNode account) {
+        if (account == null || !(account.has(IDS) || account.has(DEACTIVATED))) {
+            return null;
+        }
+        return new Deactivations(
+                account.has(IDS) ? readStrings(account.get(IDS)) : List.of(LEGACY_ID),
+                new LinkedHashSet<>(readStrings(account.path(ENDED_EVENT_IDS))),
+                !account.has(DEACTIVATED),
+                account.has(UNCONFIRMED));
+    }
+
+    static Deactivations appendDeactivation(@Nullable Deactivations earlier) {
+        return new Deactivations(
+                appendValues(
+                        earlier == null ? List.of() : earlier.ids,
+                        Stream.of(Secrets.createToken(ID_BYTES)),
+                        MAX_ID_COUNT),
+                earlier == null ? Set.of() : earlier.endedEventIds,
+                false,
+                false);
+    }
+
+    /** Returns null for a deactivation whose ended joins cannot be told from those of a lost reactivation. */
+    @Nullable
+    Deactivations appendReactivation() {
+        return isUnconfirmed && isLegacy() ? null : new Deactivations(ids, endedEventIds, true, false);
+    }
+
+    Deactivations appendEndedEvents(Collection<EventId> eventIds) {
+        List<String> allIds =
+                appendValues(endedEventIds, eventIds.stream().map(EventId::toString), MAX_ENDED_EVENT_COUNT);
+        return new Deactivations(ids, new LinkedHashSet<>(allIds), isActive, isUnconfirmed);
+    }
+
+    ObjectNode writeTo(ObjectNode account) {
+        ids.forEach(account.putArray(IDS)::add);
+        endedEventIds.forEach(account.putArray(ENDED_EVENT_IDS)::add);
+        if (!isActive) {
+            account.put(DEACTIVATED, true);
+        }
+        return isUnconfirmed ? account.put(UNCONFIRMED, true) : account;
+    }
+
+    /** Lists the IDs in the {@code content} of the user's own member event. */
+    void addIdsTo(ObjectNode content) {
+        ids.forEach(content.putArray(CONTENT_KEY)::add);
+    }
+
+    boolean isConfirmed() {
+        return !isActive && !isUnconfirmed;
+    }
+
+    /** Returns whether the last deactivation ends the join, invite or knock with {@code eventId} and {@code body}. */
+    boolean endsMembership(EventId eventId, EventBody body) {
+        if (endedEventIds.contains(eventId.toString())) {
+            return true;
+        }
+        return isOrderKnown(body) ? !isListedIn(body) : isConfirmed();
+    }
+
+    /** Returns whether {@code body} shows if it precedes or follows the last deactivation. */
+    boolean isOrderKnown(EventBody body) {
+        return body.sender().equals(body.stateKey())
+                && body.erasure() == null
+                && (isActive || !isLegacy() || isListedIn(body));
+    }
+
+    boolean isListedIn(EventBody body) {
+        return readStrings(Contents.parseContent(body).path(CONTENT_KEY)).contains(ids.getLast());
+    }
+
+    /** Returns whether this record has the last deactivation of {@code other}, and a change that followed it. */
+    boolean followsDeactivation(Deactivations other) {
+        return ids.contains(other.ids.getLast()) && (isActive || !ids.equals(other.ids));
+    }
+
+    private boolean isLegacy() {
+        return ids.getLast().equals(LEGACY_ID);
+    }
+
+    private static List<String> readStrings(JsonNode array) {
+        return array.valueStream().map(value -> value.stringValue("")).toList();
+    }
+
+    private static List<String> appendValues(Collection<String> values, Stream<String> newValues, int maxCount) {
+        List<String> allValues =
+                Stream.concat(values.stream(), newValues).distinct().toList();
+        return allValues.subList(Math.max(0, allValues.size() - maxCount), allValues.size());
+    }
+}

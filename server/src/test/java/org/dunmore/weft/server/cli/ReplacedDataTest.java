@@ -1,0 +1,82 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.config.MediaConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.OverlayStore;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The end of a format 5 backup's run is known only within a margin, which a few writes do not exceed. */
+class ReplacedDataTest {
+    @TempDir
+    Path live;
+
+    @TempDir
+    Path snapshot;
+
+    @TempDir
+    Path backup;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"registration", "deactivation", "password", "logout"})
+    void slightlyOlderDataUndoesNoChangeOfAFormat5Backup(String change) throws IOException {
+        List<ObjectNode> expected;
+        try (Database database = new Database(live)) {
+            database.applyWrites(store -> {
+                store.delete(Table.RUNS.createKey(0));
+                store.delete(Table.RUNS.createKey(1));
+                store.put(
+                        Table.FORMAT_VERSION.createKey(),
+                        new ByteWriter().writeInt(5).toByteArray());
+                putAccount(store, "@alice:north", "argon2id");
+                new JsonTable(store, Table.ACCESS_TOKENS).put(JsonFields.createObject(), "token");
+            });
+            DataDirectories.moveFiles(database.createCheckpoint(), snapshot);
+            database.applyWrites(store -> {
+                switch (change) {
+                    case "registration" -> putAccount(store, "@bob:north", "argon2id");
+                    case "deactivation" -> putAccount(store, "@alice:north", "deactivated");
+                    case "password" -> putAccount(store, "@alice:north", "argon2id");
+                    default -> new JsonTable(store, Table.ACCESS_TOKENS).delete("token");
+                }
+            });
+            expected = listCredentials(database);
+            DataDirectories.moveFiles(database.createCheckpoint(), backup);
+        }
+        Files.copy(live.resolve("IDENTITY"), snapshot.resolve("IDENTITY"));
+
+        try (Database restored = new Database(backup)) {
+            String report =
+                    new ReplacedData(snapshot, restored, new MediaConfig(1, 1, 1, 1), "north").copyLaterChanges();
+
+            assertThat(report).contains("does not continue the backup");
+            assertThat(listCredentials(restored)).isEqualTo(expected);
+        }
+    }
+
+    private static void putAccount(KeyValueStore store, String userId, String field) {
+        JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
+        accounts.put(JsonFields.createObject().put("user_id", userId).put(field, accounts.contains(userId)), userId);
+    }
+
+    private static List<ObjectNode> listCredentials(Database database) {
+        return List.of(Table.ACCOUNTS, Table.ACCESS_TOKENS).stream()
+                .flatMap(table -> new JsonTable(new OverlayStore(database), table).list().stream())
+                .map(row -> row.remove(List.of("unconfirmed")))
+                .toList();
+    }
+}

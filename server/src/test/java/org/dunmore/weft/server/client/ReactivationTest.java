@@ -1,0 +1,385 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.gateway.StrippedState;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.account.Accounts;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** Which memberships the deactivations of a user on South end, through restores, splits and heals. */
+class ReactivationTest {
+    private static final String NURSE_ID = "@nurse:south.test";
+    private static final String PASSWORD = "correct horse";
+    private static final int STEP_COUNT = 40;
+
+    /** Exceeds the delay of a sweep's last leave, which is one millisecond for each room. */
+    private static final int SWEEP_MILLIS = 10;
+
+    private final ApiFixture north = new ApiFixture("north.test");
+    private ApiFixture south = new ApiFixture("south.test");
+    private final User owner = north.registerUser("owner");
+    private final String moderatorToken = south.registerUser("moderator").accessToken;
+    private String nurseToken = south.registerUser("nurse").accessToken;
+    private final List<String> roomIds = new ArrayList<>();
+    private volatile boolean isRecovering;
+
+    ReactivationTest() {
+        south.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId roomId) {
+                // With null, a denied request would wait for the recovery.
+                return isRecovering && roomId != null;
+            }
+        };
+    }
+
+    @AfterEach
+    void stopSweeps() {
+        ApiFixture.runOnLoop(() -> south.storageAvailable = false);
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("weft.reactivation.seeds", 24));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void accountHasExactlyTheMembershipsThatFollowItsLastDeactivation(long seed) {
+        IntStream.range(0, 3).forEach(_ -> createRoom("public_chat"));
+        RandomHistory history = new RandomHistory(new Random(seed));
+        for (int step = 0; step < STEP_COUNT; step++) {
+            history.runStep();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, kick", "true, ban", "false, kick"})
+    void canceledRemovalReturnsNoMembership(boolean joins, String removal) {
+        String roomId = createRoom("private_chat");
+        inviteNurse(roomId);
+        if (joins) {
+            getNurse().joinRoom(roomId).assertOk();
+        }
+        exchangeEvents();
+        owner.put("/rooms/" + roomId + "/state/m.room.power_levels", "{'users':{}}")
+                .assertOk();
+        getModerator().changeMembership(roomId, removal, NURSE_ID).assertOk();
+        deactivateNurse();
+        reactivateNurse();
+        owner.sendText(roomId, "secret").assertOk();
+
+        exchangeEvents();
+        assertNoAccess(roomId);
+        healAndSweep();
+        assertNoAccess(roomId);
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void roomIsHiddenWhileItsLeaveWaitsForTheRecovery() {
+        String roomId = createRoom("private_chat");
+        inviteNurse(roomId);
+        getNurse().joinRoom(roomId).assertOk();
+        MemoryStore backup = createBackup();
+        deactivateNurse();
+        reactivateNurse();
+        restoreBackup(backup);
+        getModerator().sendText(roomId, "secret").assertOk();
+
+        assertNoAccess(roomId);
+        healAndSweep();
+        assertNoAccess(roomId);
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"createRoom", "initial_state", "state", "profile", "erasure"})
+    void laterMembershipOutlastsASweep(String change) {
+        deactivateNurse();
+        reactivateNurse();
+        String roomId = getNurse()
+                .createRoom(
+                        change.equals("initial_state")
+                                ? "{'initial_state':[{'type':'m.room.member','state_key':'%s','content':{'membership':'join'}}]}"
+                                        .formatted(NURSE_ID)
+                                : "{}");
+        Room room = south.getRoom(roomId);
+        switch (change) {
+            case "state" ->
+                getNurse()
+                        .put("/rooms/" + roomId + "/state/m.room.member/" + NURSE_ID, "{'membership':'join'}")
+                        .assertOk();
+            case "profile" ->
+                getNurse()
+                        .put("/profile/" + NURSE_ID + "/displayname", "{'displayname':'Nurse'}")
+                        .assertOk();
+            case "erasure" ->
+                ApiFixture.runOnLoop(() -> room.eraseContent(
+                        room.getCurrentState().get(EventTypes.MEMBER, NURSE_ID).getPosition(), null));
+            default -> {}
+        }
+        startServer(south.store);
+
+        getNurse().sendText(roomId, "hello").assertOk();
+    }
+
+    @Test
+    void joinOfALostReactivationIsKeptAfterABackwardClockStep() {
+        String roomId = createRoom("public_chat");
+        deactivateNurse();
+        MemoryStore snapshot = createBackup();
+        south.nowMillis -= 86_400_000;
+        reactivateNurse();
+        getNurse().joinRoom(roomId).assertOk();
+        exchangeEvents();
+
+        startServer(snapshot);
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void restoreReturnsNoEarlierInviteFromAnotherServer() {
+        RoomId roomId = RoomId.parse("!" + "A".repeat(43));
+        Runnable addInvite = () -> south.gateway.addInvite(
+                NURSE_ID,
+                roomId,
+                EventId.parse("$" + "A".repeat(43)),
+                StrippedState.createMemberBody(owner.id, NURSE_ID, Membership.INVITE));
+        ApiFixture.runOnLoop(addInvite);
+        MemoryStore backup = createBackup();
+        deactivateNurse();
+        reactivateNurse();
+
+        ApiFixture.runOnLoop(addInvite);
+        restoreBackup(backup);
+
+        assertThat(getNurse().get("/sync").assertOk().at("/rooms/invite")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("an invite lists no deactivation, so one that returns after a reactivation counts as new")
+    void inviteThatWasLostAtTheReactivationIsEnded() {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        inviteNurse(roomId);
+        restoreBackup(backup);
+        deactivateNurse();
+        reactivateNurse();
+
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    /** Random operations, and a model of the memberships that they must and may leave. */
+    private final class RandomHistory {
+        private final Random random;
+        private final List<MemoryStore> backups = new ArrayList<>(List.of(createBackup()));
+        private final List<String> operations = new ArrayList<>();
+        private final Set<String> permittedJoins = new HashSet<>();
+        private final Set<String> permittedInvites = new HashSet<>();
+
+        /** The joins of the present holder that North has, and those that a restore can still remove. */
+        private final Set<String> replicatedJoins = new HashSet<>();
+
+        private final Set<String> localJoins = new HashSet<>();
+
+        private boolean isActive = true;
+        private boolean isSplit;
+
+        RandomHistory(Random random) {
+            this.random = random;
+        }
+
+        void runStep() {
+            north.nowMillis += 1000;
+            south.nowMillis += 1000;
+            int roomIndex = random.nextInt(roomIds.size());
+            String operation = List.of(
+                            "join", "join", "invite", "toggle", "toggle", "backup", "restore", "split", "heal")
+                    .get(random.nextInt(9));
+            operations.add(operation + roomIndex);
+            switch (operation) {
+                case "join" -> joinRoom(roomIds.get(roomIndex));
+                case "invite" -> inviteToRoom(roomIds.get(roomIndex));
+                case "toggle" -> toggleActivation();
+                case "backup" -> backups.add(createBackup());
+                case "restore" -> {
+                    restoreBackup(backups.get(random.nextInt(backups.size())));
+                    localJoins.clear();
+                }
+                default -> isSplit = operation.equals("split");
+            }
+            if (!isSplit) {
+                healAndSweep();
+                replicatedJoins.addAll(localJoins);
+                assertRooms(
+                        roomIds.stream()
+                                .filter(roomId -> getMembership(roomId) == Membership.JOIN)
+                                .toList(),
+                        replicatedJoins,
+                        permittedJoins);
+            }
+            if (isActive) {
+                JsonNode rooms = getNurse().get("/sync").assertOk().path("rooms");
+                assertRooms(
+                        List.copyOf(rooms.path("join").propertyNames()),
+                        isRecovering ? localJoins : replicatedJoins,
+                        permittedJoins);
+                assertRooms(List.copyOf(rooms.path("invite").propertyNames()), Set.of(), permittedInvites);
+            }
+        }
+
+        private void joinRoom(String roomId) {
+            if (isActive) {
+                getNurse().joinRoom(roomId).assertOk();
+                permittedJoins.add(roomId);
+                localJoins.add(roomId);
+            }
+        }
+
+        private void inviteToRoom(String roomId) {
+            if (isActive && !isSplit && getMembership(roomId) != Membership.JOIN) {
+                inviteNurse(roomId);
+                permittedInvites.add(roomId);
+            }
+        }
+
+        private void toggleActivation() {
+            if (isActive) {
+                deactivateNurse();
+                List.of(permittedJoins, replicatedJoins, localJoins).forEach(Set::clear);
+            } else {
+                reactivateNurse();
+                // See inviteThatWasLostAtTheReactivationIsEnded.
+                if (!isRecovering) {
+                    permittedInvites.clear();
+                }
+            }
+            isActive = !isActive;
+        }
+
+        private void assertRooms(List<String> actual, Set<String> required, Set<String> permitted) {
+            assertThat(actual).as("after %s", operations).containsAll(required).isSubsetOf(permitted);
+        }
+    }
+
+    private void assertNoAccess(String roomId) {
+        User nurse = getNurse();
+        assertThat(nurse.get("/sync").assertOk().path("rooms").toString()).doesNotContain(roomId);
+        assertThat(nurse.get("/joined_rooms").assertOk().path("joined_rooms")).isEmpty();
+        assertThat(nurse.get("/rooms/" + roomId + "/messages?dir=b").status()).isEqualTo(403);
+        assertThat(nurse.sendText(roomId, "hello").status()).isEqualTo(403);
+        assertThat(nurse.joinRoom(roomId).status()).isEqualTo(403);
+    }
+
+    private String createRoom(String preset) {
+        String roomId = owner.createRoom(
+                "{'preset':'%s','invite':['@moderator:south.test'],'power_level_content_override':{'users':{'@moderator:south.test':50}}}"
+                        .formatted(preset));
+        roomIds.add(roomId);
+        south.pullFrom(north, roomId);
+        getModerator().joinRoom(roomId).assertOk();
+        exchangeEvents();
+        return roomId;
+    }
+
+    private void inviteNurse(String roomId) {
+        owner.changeMembership(roomId, "invite", NURSE_ID).assertOk();
+        exchangeEvents();
+    }
+
+    private void deactivateNurse() {
+        ApiFixture.runOnLoop(() -> south.api.getAccounts().deactivateUser("nurse"));
+        ApiFixture.awaitScheduledTasks(SWEEP_MILLIS);
+    }
+
+    private void reactivateNurse() {
+        ApiFixture.submitToLoop(() -> south.api.getAccounts().reactivateUser("nurse", PASSWORD))
+                .join();
+        nurseToken = south.logIn("nurse", PASSWORD).getString("access_token");
+    }
+
+    private MemoryStore createBackup() {
+        MemoryStore backup = new MemoryStore();
+        ApiFixture.runOnLoop(() -> ApiFixture.copyStore(south.store, backup));
+        return backup;
+    }
+
+    /** Restores over data that continues the backup. No leave may be written before the other server has answered. */
+    private void restoreBackup(MemoryStore backup) {
+        MemoryStore restored = ApiFixture.copyStore(backup, new MemoryStore());
+        ApiFixture.runOnLoop(() -> {
+            Accounts.markDeactivationsUnconfirmed(restored);
+            Accounts.copyCredentials(south.store, restored);
+            south.storageAvailable = false;
+        });
+        isRecovering = true;
+        startServer(restored);
+        for (String roomId : roomIds) {
+            Room room = south.getRoom(roomId);
+            assertThat(room.getEvent(room.getLength() - 1).getTimestamp()).isLessThan(south.nowMillis);
+        }
+    }
+
+    /** A start runs a sweep at once. */
+    private void startServer(MemoryStore data) {
+        ApiFixture.runOnLoop(() -> {
+            south.storageAvailable = false;
+            south.nowMillis += 100;
+            south = new ApiFixture(south, data);
+        });
+        ApiFixture.awaitScheduledTasks(0);
+        ApiFixture.awaitScheduledTasks(SWEEP_MILLIS);
+    }
+
+    private void healAndSweep() {
+        exchangeEvents();
+        isRecovering = false;
+        startServer(south.store);
+        exchangeEvents();
+    }
+
+    private void exchangeEvents() {
+        for (String roomId : roomIds) {
+            south.pullFrom(north, roomId);
+            north.pullFrom(south, roomId);
+        }
+    }
+
+    private Membership getMembership(String roomId) {
+        return north.getRoom(roomId).getCurrentState().getMembership(NURSE_ID);
+    }
+
+    private User getNurse() {
+        return south.new User(NURSE_ID, nurseToken);
+    }
+
+    private User getModerator() {
+        return south.new User("@moderator:south.test", moderatorToken);
+    }
+}
