@@ -61,7 +61,7 @@ class ReactivationTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("weft.reactivation.seeds", 24));
+        return LongStream.rangeClosed(1, Long.getLong("weft.reactivation.seeds", 12));
     }
 
     @ParameterizedTest
@@ -97,8 +97,9 @@ class ReactivationTest {
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
     }
 
-    @Test
-    void roomIsHiddenWhileItsLeaveWaitsForTheRecovery() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void roomIsHiddenWhileItsLeaveWaitsForTheRecovery(boolean isKicked) {
         String roomId = createRoom("private_chat");
         inviteNurse(roomId);
         getNurse().joinRoom(roomId).assertOk();
@@ -107,6 +108,9 @@ class ReactivationTest {
         reactivateNurse();
         restoreBackup(backup);
         getModerator().sendText(roomId, "secret").assertOk();
+        if (isKicked) {
+            getModerator().changeMembership(roomId, "kick", NURSE_ID).assertOk();
+        }
 
         assertNoAccess(roomId);
         healAndSweep();

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.server.ServerContext;
@@ -57,7 +58,22 @@ final class DeactivatedMembers {
         context.rooms()
                 .setHiddenMemberPredicate(
                         (room, member) -> accounts.isReactivated(member.getStateKey()) && isEnded(room, member));
+        context.rooms().addTypeListener(EventTypes.MEMBER, this::forgetEndedJoin);
         var _ = context.eventLoop().scheduleWithFixedDelay(this::sweepRooms, 0, SWEEP_PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** As a former member, a reactivated user could read what arrived between the deactivation and a late leave or kick. */
+    private void forgetEndedJoin(Room room, StoredEvent event) {
+        String userId = event.getBody().stateKey();
+        if (userId == null || !accounts.isReactivated(userId)) {
+            return;
+        }
+        StateEvent member = room.getStateGraph().getStateEvent(event.getFrontierAfter(), EventTypes.MEMBER, userId);
+        StateEvent replaced =
+                member == null || Memberships.isPresent(member.getMembership()) ? null : member.getReplacedEvent();
+        if (replaced != null && replaced.getMembership() == Membership.JOIN && isEnded(room, replaced)) {
+            memberships.markForgotten(room, userId, event.getPosition() + 1);
+        }
     }
 
     private void sweepRooms() {

@@ -130,14 +130,15 @@ public final class Memberships {
             throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
         }
         if (room != null && membership != Membership.NONE) {
-            markForgotten(room, userId);
+            markForgotten(room, userId, room.getLength());
             deferredLeaves.addLeave(room, userId, null);
         }
     }
 
-    private void markForgotten(Room room, String userId) {
+    /** Hides the memberships in the first {@code roomLength} events of the log from the user. */
+    void markForgotten(Room room, String userId, int roomLength) {
         forgottenRooms.put(
-                JsonFields.createObject().put("room_length", room.getLength()),
+                JsonFields.createObject().put("room_length", roomLength),
                 userId,
                 room.getId().toString());
     }
@@ -149,12 +150,7 @@ public final class Memberships {
 
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
         validateInvite(target, content, room.getServers().isFederated());
-        boolean wasHidden = room.isMemberHidden(target);
         StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
-        if (wasHidden && !isPresent(room.getCurrentState().getMembership(target))) {
-            // A former member could read the events that arrived between the deactivation and this one.
-            markForgotten(room, target);
-        }
         if (sender.equals(target)) {
             if (!RoomAccess.isJoined(room, target)) {
                 pendingJoins.recordLeave(target, room.getId());
