@@ -10,6 +10,8 @@ Found by a random run, and recorded in [trials-under-attack.md](trials-under-att
 
 The first part of 3 alone changed little: 3 of 24 seeds were late, against 4.
 
+**Result.** Seeds 1 to 96 all pass, with at least 12 s to spare. Seeds 49 to 96 were unseen.
+
 **Test.** `ForksOverSlowLinkTest.forksReachAServerWhoseOnlyNeighborIsHostileOnEverySeed`.
 
 **Cost.** A server on probation catches up more slowly over a full link.

@@ -11,8 +11,15 @@ Found by a sweep of generated networks (20605), and confirmed on real servers by
 **Fix.** `OfferLimit` refuses a peer over a WAN that has offered over 128 different events at separate moments within 60 s, if seven in eight are still missing. An honest burst of hundreds of offers counts as one moment, so
 senders need no change. Over a WAN, the requests for heads within a period share one later answer.
 
+**Results.** On the unseen seeds 31001 to 31020 of this network, none is late (2 to 50 s), against 8 before. Of 30001 to 30024, two are: 30001 takes 73 s and 30018 over 90. Real servers took 58.8, 40.0 and 59.1 s.
+
+**Tried without success.**
+
+- Holding a refused peer's present connection, to save its next dial and flight: 4 of the 20 seeds were late.
+- Longer waits for high ranks whose least round trip is twice that of another server of the site: the same times on 19 of 20 seeds.
+
 **Tests.** `GeneratedNetworkTest.healsDespiteRequestFloodsOnAThinLink`, `SharedLinkTest`.
 
 **Cost.** A second request for heads waits up to a period. An honest server that removes over two of a peer's users a second for a minute, while that peer can fetch none of it, is refused once.
 
-**What remains.** An attacker's own packets still fill a link, such as repeated offers of one ID or offers in bursts. Only a revocation ends that. In the split, delivery within a side is late while the floods' first flights cross.
+**What remains.** An attacker's own packets still fill a link, such as repeated offers of one ID or offers in bursts. So does one frame of 465 kB that precedes the refusal. In the two late seeds the attackers had about half of the link. Only a revocation ends that. In the split, delivery within a side is late while the floods' first flights cross.

@@ -28,6 +28,11 @@ Simulated seconds, on the test's network with one large room. Each row adds to t
 | Cause 2 | Not run, not run, 53, 46, 78 |
 | Cause 4 | 34, 34, 41, 40, 43 |
 
+The unseen seeds 30001 to 30012 then took 31 to 49 s; before, the first six all timed out. Of the 65 generated networks among seeds 50001 to 51000 whose links are all under 2 Mbit/s, none broke P4, against one (50524) before.
+That sweep preceded the last changes to `RouteFinder` and `ParentSelector`. Nor did any of 42 networks of at most 50 servers from seed 60001 on.
+
+**On real servers, three runs took 43.4, 63.2 and 41.9 s, so one still missed 60 s.** The shared host was 41%, 73% and about 74% busy. The late run sent only 10% more bytes than the first, so its link was not full throughout. It was not traced.
+
 The storm of urgent dials had also been what noticed a heal in a room without an addressed member, which then took 7 to 14 s in place of 4 to 10. An urgent search now dials the target's likely homes across the cut: 3.4 to 4.3 s on 14 seeds.
 
 ## Tests
