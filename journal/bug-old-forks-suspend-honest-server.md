@@ -11,4 +11,7 @@ So the history for a join has an allowance of its own, 256 forks for each source
 
 **Tests.** `SlowPeerTest.newMemberFollowsAServerWithOldForks`, `newMemberFollowsAServerWithVeryManyOldForks`. The second used to fail in its set-up, whose 40 restores within minutes are a flood to the old member too. They are now an hour apart.
 
+**Open.** `membersFollowAServerWithVeryManyRecentForks` keeps that workload, and is expected to fail: the old member suspends the honest server for an hour. A fork flood that pauses for 2 s sends the same events at the same times,
+so a higher limit would give up the documented bound of 64 forks for an attacker.
+
 **Cost.** An attacker that pauses for 2 s gets up to 64 of its own forks into a server before the suspension of an hour, and 256 more into a server that joins through it.

@@ -4,11 +4,12 @@ From the recorded bugs. A join whose only source accepted each subscription and 
 
 **Cause.** The limit of 256 s without an event is meant for the largest pack on a slow link, but it also applied when no byte arrived.
 
-**Fix.** A join fails after 100 s without an event, plus the time that the received bytes take at 256 kbit/s. A trickle earns next to nothing.
+**Fix.** A join fails after 100 s without an event, plus the time that the received bytes take at 8 kbit/s ([at first 256](bug-slow-join-times-out.md)). A trickle earns next to nothing.
 
 **Tests.** `HostileJoinSourceTest.joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent`. `joinReturnsToANamedServerThatHasBecomeReachable` required such a join to be waiting after 150 s, and now heals after 70 s.
 
-**Cost.** A join gets 502 if an honest source delays it for 100 s, or if one pack takes that long on a link far below 256 kbit/s. A hostile source that sends 256 kbit/s still gets the longer limit, since only a whole pack can be checked.
+**Cost.** A join gets 502 if an honest source delays it for 100 s. A join that waited behind a silent source used to survive a cut of 100 to 256 s to its named server, and now fails; the shorter cut in the test above no longer covers that.
+A hostile source that sends 8 kbit/s still gets the longer limit, since only a whole pack can be checked.
 
 ## `Busy`
 

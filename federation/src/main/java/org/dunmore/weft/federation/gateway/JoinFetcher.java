@@ -71,10 +71,10 @@ public final class JoinFetcher {
     /** The limit while a named server that refused is connected: it may have received the room or the invite since. */
     private static final long MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS = 32_000;
 
-    /** How long all sources together may bring no event, plus the time that their bytes take at 256 kbit/s. */
+    /** How long all sources together may bring no event, plus the time that their bytes take at 8 kbit/s. */
     private static final long EVENTLESS_TIMEOUT_MILLIS = 100_000;
 
-    private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 32;
+    private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 1;
 
     /**
      * A running fetch. The room last grew, to {@code roomLength}, or the fetch began, at {@code lastEventMillis}. The
@@ -182,7 +182,7 @@ public final class JoinFetcher {
 
         private long eventTimeoutMillis = INITIAL_EVENT_TIMEOUT_MILLIS;
 
-        /** The sum of {@link Attempt#getTransferMillis} over the attempts that were requeued. */
+        /** The sum of {@link Attempt#getTransferMillis} over the attempts that timed out, also for the preceding join. */
         private long transferMillis;
 
         private boolean anyUnreachable;
@@ -195,6 +195,9 @@ public final class JoinFetcher {
 
         /** A source that has referred the join to itself, as one with a full disk does. */
         private @Nullable Peer fullSource;
+
+        /** A source that was given up in the middle of a pack. */
+        private @Nullable Peer slowSource;
 
         private int attemptNumber;
 
@@ -309,6 +312,9 @@ public final class JoinFetcher {
         }
 
         private String describeUnreachable() {
+            if (slowSource != null) {
+                return "the history of room " + roomId + " arrives too slowly from " + slowSource.getName();
+            }
             return replicator.getUnprovenErasures().listRefusals().stream()
                     .filter(refusal -> refusal.roomId().equals(roomId) && refusal.millis() >= requestMillis)
                     .findFirst()
@@ -454,8 +460,9 @@ public final class JoinFetcher {
                             || preferNamedCandidate()
                             || stalled
                             || hasTimedOut(attempt, now)
-                            || eventlessMillis >= getEventTimeoutMillis())) {
+                            || eventlessMillis >= getEventTimeoutMillis(attempt))) {
                 requeueSource(attempt, now);
+                transferMillis += attempt.getTransferMillis();
                 subscription.endJoinFetch(null);
             } else {
                 scheduleCheck(attempt);
@@ -466,10 +473,16 @@ public final class JoinFetcher {
             return now - progressMillis >= EVENTLESS_TIMEOUT_MILLIS + transferMillis + attempt.getTransferMillis();
         }
 
-        private long getEventTimeoutMillis() {
-            return listAlternatives().isEmpty()
-                    ? eventTimeoutMillis
-                    : Math.min(eventTimeoutMillis, MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS);
+        private long getEventTimeoutMillis(Attempt attempt) {
+            if (!listAlternatives().isEmpty()) {
+                return Math.min(eventTimeoutMillis, MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS);
+            }
+            // A new attempt at the only candidate would discard the part of the pack that has arrived.
+            boolean keepsSource = candidates.isEmpty()
+                    && !anyForbidden
+                    && attempt.getTransferMillis() > 0
+                    && attempt.lastEventMillis - progressMillis < MAX_EVENT_TIMEOUT_MILLIS;
+            return keepsSource ? MAX_EVENT_TIMEOUT_MILLIS : eventTimeoutMillis;
         }
 
         /** Returns the connected named servers that have refused. */
@@ -487,7 +500,8 @@ public final class JoinFetcher {
                         .filter(peer -> !candidates.contains(peer))
                         .forEach(candidates::add);
                 candidates.add(attempt.link.getPeer());
-                transferMillis += attempt.getTransferMillis();
+            } else if (attempt.getTransferMillis() > 0) {
+                slowSource = attempt.link.getPeer();
             }
         }
 
@@ -572,6 +586,7 @@ public final class JoinFetcher {
                 joinsByRoom.remove(roomId);
             } else {
                 joins.element().progressMillis = Math.max(joins.element().progressMillis, progressMillis);
+                joins.element().transferMillis = Math.min(transferMillis, MAX_EVENT_TIMEOUT_MILLIS);
                 context.scheduler().scheduleAction(0, joins.element()::startJoin);
             }
             if (failure != null) {

@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 and P7: throttles, cuts, slow links and restores do not make an honest peer count as hostile. Times are simulated. */
 class SlowPeerTest {
@@ -164,6 +165,13 @@ class SlowPeerTest {
     @Test
     void newMemberFollowsAServerWithVeryManyOldForks() {
         joinAfterRestores(40, 3_600_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "an existing member takes 33 forks within minutes for a flood, and suspends their origin for an hour")
+    void membersFollowAServerWithVeryManyRecentForks() {
+        joinAfterRestores(40, 0);
     }
 
     private static void joinAfterRestores(int restoreCount, long intervalMillis) {
