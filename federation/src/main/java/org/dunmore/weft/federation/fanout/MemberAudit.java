@@ -38,7 +38,7 @@ public final class MemberAudit {
     private final PeerManager peers;
     private final Replicator replicator;
     private final long startMillis;
-    /** When each peer's last audit connected. */
+    /** When each peer's last audit connected, or else when it was first seen connected. */
     private final Map<Peer, Long> auditedMillis = new HashMap<>();
     /** At most one peer on the LAN and one over a WAN, whose budget is smaller. Each stays until it connects or fails. */
     private final List<Peer> targets = new ArrayList<>();
@@ -95,6 +95,8 @@ public final class MemberAudit {
                 members.forEach(member -> roomSizes.merge(member, members.size(), Math::min));
             }
         }
+        // Seeds and parents are connected during the first rotation, so all servers would else audit those few next.
+        roomSizes.keySet().stream().filter(Peer::isConnected).forEach(peer -> auditedMillis.putIfAbsent(peer, now));
         Predicate<Peer> hasFreeSlot =
                 peer -> targets.stream().noneMatch(target -> target.isOverWan() == peer.isOverWan());
         // Each server has its own order, or all would connect to the same member at once.
