@@ -160,6 +160,7 @@ export const ARABIC = {
   inviteUnknownServer: "لم تُسلَّم الدعوة: لا يُعرف خادم بهذا الاسم",
   inviteUnknownUser: "لا يوجد هذا الحساب على خادمه",
   inviteDropped: "أسقط خادمه الدعوة: أعد إرسالها",
+  inviteOutdatedServer: "يجب ترقية خادمه قبل أن يتمكن من الانضمام",
   labelBanned: "محظور",
   labelSealed: "محجوب",
   labelAutoSealed: "رسائل التحايل مخفية",

@@ -153,6 +153,7 @@ export const ENGLISH = {
   inviteUnknownServer: "not delivered: no server of this name is known",
   inviteUnknownUser: "their server has no such account",
   inviteDropped: "their server dropped the invite: invite again",
+  inviteOutdatedServer: "their server must be upgraded before they can join",
   labelBanned: "banned",
   labelSealed: "sealed",
   labelAutoSealed: "evading messages hidden",

@@ -162,6 +162,7 @@ export const FRENCH = {
   inviteUnknownServer: "invitation non livrée : aucun serveur connu ne porte ce nom",
   inviteUnknownUser: "ce compte n’existe pas sur son serveur",
   inviteDropped: "son serveur a écarté l’invitation : invitez à nouveau",
+  inviteOutdatedServer: "son serveur doit être mis à jour pour rejoindre ce salon",
   labelBanned: "banni",
   labelSealed: "masqué",
   labelAutoSealed: "messages de contournement masqués",

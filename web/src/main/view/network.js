@@ -13,6 +13,7 @@ export const INVITE_LABELS = {
   unknown_server: "inviteUnknownServer",
   unknown_user: "inviteUnknownUser",
   dropped: "inviteDropped",
+  outdated_server: "inviteOutdatedServer",
 };
 
 /**

@@ -24,7 +24,8 @@ public interface Protocol {
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
-            PROOF_NOTICES_FEATURE);
+            PROOF_NOTICES_FEATURE,
+            Message.Hello.RANKED_ROOMS_FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

@@ -116,7 +116,8 @@ public interface RoomGateway {
             UNKNOWN_SERVER,
             UNKNOWN_USER,
             INBOX_FULL,
-            DROPPED
+            DROPPED,
+            OUTDATED_SERVER
         }
     }
 }

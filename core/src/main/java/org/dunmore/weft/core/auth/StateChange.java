@@ -38,10 +38,17 @@ public record StateChange(
         JOIN_RULES,
         USER_SEAL,
         SERVER_SEAL,
-        OTHER;
+        OTHER,
+        /** A create event of {@link RoomVersion#WEFT_1}. */
+        RANKED_CREATE,
+        UNFEDERATED_RANKED_CREATE;
 
         public boolean hasPowerLevels() {
-            return this == CREATE || this == UNFEDERATED_CREATE || this == POWER_LEVELS;
+            return this == CREATE || this == UNFEDERATED_CREATE || isRankedCreate() || this == POWER_LEVELS;
+        }
+
+        public boolean isRankedCreate() {
+            return this == RANKED_CREATE || this == UNFEDERATED_RANKED_CREATE;
         }
     }
 

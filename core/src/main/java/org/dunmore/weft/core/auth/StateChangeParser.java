@@ -18,8 +18,6 @@ import tools.jackson.databind.node.ObjectNode;
  * {@link MalformedDataException} with the broken rule as the message.
  */
 public final class StateChangeParser {
-    public static final String ROOM_VERSION = "12";
-
     private final StateKeyTable keys;
 
     public StateChangeParser(StateKeyTable keys) {
@@ -35,10 +33,14 @@ public final class StateChangeParser {
     public StateChange parseCreate(EventBody body) {
         ObjectNode content = parseContent(body);
         JsonNode version = content.get("room_version");
-        requireRule(version == null || getText(version).equals(ROOM_VERSION), "room_version is not \"12\"");
+        RoomVersion roomVersion = version == null ? RoomVersion.MATRIX_12 : RoomVersion.findVersion(getText(version));
+        requireRule(roomVersion != null, "room_version is not supported");
+        Kind federatedKind = roomVersion == RoomVersion.WEFT_1 ? Kind.RANKED_CREATE : Kind.CREATE;
+        Kind unfederatedKind =
+                roomVersion == RoomVersion.WEFT_1 ? Kind.UNFEDERATED_RANKED_CREATE : Kind.UNFEDERATED_CREATE;
         StateKey sender = keys.internUser(body.sender(), "sender");
         return new StateChange(
-                isFederated(body) ? Kind.CREATE : Kind.UNFEDERATED_CREATE,
+                isFederated(body) ? federatedKind : unfederatedKind,
                 keys.getKey(StateKeyTable.CREATE_INDEX),
                 sender,
                 sender,
@@ -59,7 +61,7 @@ public final class StateChangeParser {
         String stateKey = requireNonNull(body.stateKey());
         requireRule(!type.equals(EventTypes.CREATE), AuthRules.CREATE_NOT_ROOT);
         requireRule(
-                create.kind() != Kind.UNFEDERATED_CREATE
+                (create.kind() != Kind.UNFEDERATED_CREATE && create.kind() != Kind.UNFEDERATED_RANKED_CREATE)
                         || Identifiers.getServerName(body.sender())
                                 .equals(Identifiers.getServerName(
                                         create.sender().stateKey())),

@@ -37,6 +37,45 @@ public final class PersistentBitSet {
         return new Editor(chunks);
     }
 
+    public PersistentBitSet unite(PersistentBitSet other) {
+        Editor union = edit();
+        union.addAll(other);
+        return union.build();
+    }
+
+    public PersistentBitSet intersect(PersistentBitSet other) {
+        return applyMask(other, 0);
+    }
+
+    public PersistentBitSet subtract(PersistentBitSet other) {
+        return applyMask(other, -1L);
+    }
+
+    /** Returns the elements, ascending. */
+    public IntArrayList toList() {
+        return EMPTY.collectDifferences().addSet(this).toList();
+    }
+
+    /** Keeps the bits that are set in the words of {@code mask} after an exclusive or with {@code inversion}, 0 or -1. */
+    private PersistentBitSet applyMask(PersistentBitSet mask, long inversion) {
+        long[] keepingChunk = inversion == 0 ? FULL_CHUNK : EMPTY_CHUNK;
+        long[] clearingChunk = inversion == 0 ? EMPTY_CHUNK : FULL_CHUNK;
+        long[][] result = chunks.clone();
+        for (int chunkIndex = 0; chunkIndex < result.length; chunkIndex++) {
+            long[] chunk = chunks[chunkIndex];
+            long[] maskChunk = getChunk(mask.chunks, chunkIndex);
+            if (maskChunk == clearingChunk || (maskChunk == chunk && inversion != 0)) {
+                result[chunkIndex] = EMPTY_CHUNK;
+            } else if (chunk != EMPTY_CHUNK && maskChunk != keepingChunk && maskChunk != chunk) {
+                result[chunkIndex] = new long[CHUNK_WORDS];
+                for (int word = 0; word < CHUNK_WORDS; word++) {
+                    result[chunkIndex][word] = chunk[word] & (maskChunk[word] ^ inversion);
+                }
+            }
+        }
+        return new PersistentBitSet(result);
+    }
+
     public DifferenceCollector collectDifferences() {
         return new DifferenceCollector(chunks);
     }

@@ -69,6 +69,11 @@ final class AuthGraph {
         return events.size();
     }
 
+    /** Returns whether the room has a root that selects the ranked replay. */
+    boolean isRanked() {
+        return !events.isEmpty() && events.getFirst().change.kind().isRankedCreate();
+    }
+
     StateEvent getEvent(int index) {
         return events.get(index);
     }

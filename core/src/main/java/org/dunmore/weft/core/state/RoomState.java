@@ -29,13 +29,17 @@ public final class RoomState {
             new PersistentArray<>(),
             0,
             PersistentBitSet.EMPTY,
-            PersistentBitSet.EMPTY);
+            PersistentBitSet.EMPTY,
+            EventMarks.EMPTY);
 
     /** The indexes of this state's events. */
     final PersistentBitSet eventIndexes;
 
-    /** The indexes of this state's events and of their auth chains. */
+    /** The indexes of this state's events and of their auth chains. Empty if the room uses the ranked replay. */
     final PersistentBitSet authChain;
+
+    /** Empty unless the room uses the ranked replay. */
+    final EventMarks marks;
 
     private final StateKeyTable keys;
     private final PersistentArray<StateEvent> eventsByKey;
@@ -46,7 +50,9 @@ public final class RoomState {
             PersistentArray<StateEvent> eventsByKey,
             int size,
             PersistentBitSet eventIndexes,
-            PersistentBitSet authChain) {
+            PersistentBitSet authChain,
+            EventMarks marks) {
+        this.marks = marks;
         this.keys = keys;
         this.eventsByKey = eventsByKey;
         this.size = size;
@@ -158,6 +164,11 @@ public final class RoomState {
                 newEvents.build(),
                 newSize,
                 indexes,
-                graph.updateAuthChain(authChain, indexes, added, removed));
+                graph.isRanked() ? authChain : graph.updateAuthChain(authChain, indexes, added, removed),
+                marks);
+    }
+
+    RoomState replaceMarks(EventMarks newMarks) {
+        return new RoomState(keys, eventsByKey, size, eventIndexes, authChain, newMarks);
     }
 }

@@ -20,6 +20,7 @@ public final class StateEvent {
 
     final StateChange change;
     final int frontierBefore;
+    final PowerLevels levelsBefore;
 
     /** The event with the same key in the state before this one. */
     final @Nullable StateEvent replaced;
@@ -33,7 +34,6 @@ public final class StateEvent {
     private final EventId id;
     private final int position;
     private final long timestamp;
-    private final PowerLevels levelsBefore;
 
     /** Computed at the first use, so that loading a room reads no table of levels. */
     private long senderLevel = UNKNOWN_LEVEL;

@@ -2,28 +2,38 @@ package org.dunmore.weft.core.state;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
-import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /** State resolution (docs/resolution.md), in time proportional to the full conflicted set. */
 final class StateResolver {
+    private final AuthGraph graph;
     private final FrontierTable table;
     private final FrontierMerger merger;
     private final ConflictedSet conflicts;
     private final CausalReplay causalReplay;
     private final LegacyReplay legacyReplay;
+    private final RankedResolver rankedResolver;
 
     StateResolver(
             AuthGraph graph, FrontierTable table, FrontierMerger merger, CausalOrder causalOrder, WorkCounter work) {
+        this.graph = graph;
         this.table = table;
         this.merger = merger;
         conflicts = new ConflictedSet(graph, work);
         causalReplay = new CausalReplay(graph, conflicts, causalOrder, work);
         legacyReplay = new LegacyReplay(graph, conflicts);
+        rankedResolver = new RankedResolver(graph, table, merger, causalOrder, work);
     }
 
-    /** Returns the state of {@code frontier}. {@code statesAfter} maps the index of an element to the state after it. */
+    /**
+     * Returns the state of {@code frontier}.
+     *
+     * @param statesAfter maps the index of an element, or of an ancestor, to the state after it
+     */
     RoomState resolveFrontier(int frontier, IntFunction<RoomState> statesAfter) {
         int[] elements = merger.getElements(frontier);
+        if (graph.isRanked()) {
+            return rankedResolver.resolveFrontier(frontier, elements, statesAfter);
+        }
         RoomState base = statesAfter.apply(elements[0]);
         boolean isFullReplay = requiresFullReplay(frontier, elements);
         if (isFullReplay) {
@@ -49,10 +59,7 @@ final class StateResolver {
     }
 
     private IntArrayList listHistory(int frontier, int[] elements) {
-        IntArrayList history = PersistentBitSet.EMPTY
-                .collectDifferences()
-                .addSet(merger.getPast(frontier))
-                .toList();
+        IntArrayList history = merger.getPast(frontier).toList();
         history.addElements(history.size(), elements);
         return history;
     }

@@ -115,9 +115,12 @@ final class StateStore {
                     .addSet(stateBefore.eventIndexes)
                     .toList();
             ByteWriter delta = new ByteWriter();
-            for (int i = 0; i < toggled.size(); i++) {
-                delta.writeVarint(toggled.getInt(i) - (i == 0 ? 0 : toggled.getInt(i - 1)));
+            if (graph.isRanked()) {
+                ByteWriter marks = new ByteWriter();
+                writeAscending(base.marks.listDifferences(stateBefore.marks), marks);
+                delta.writeSizedBytes(marks.toByteArray());
             }
+            writeAscending(toggled, delta);
             uncommittedDeltas.put(frontier, delta.toByteArray());
             followedFrontiers.set(frontier);
         }
@@ -162,10 +165,17 @@ final class StateStore {
             }
         };
         frontiers.forEach(frontier -> visitDelta(frontier, toggleEvent));
-        return base.toggleEvents(new IntArrayList(toggled), graph);
+        IntArrayList eventIndexes = new IntArrayList(toggled.size());
+        IntArrayList markNumbers = new IntArrayList();
+        toggled.forEach(
+                (IntConsumer) value -> (value < 0 ? markNumbers : eventIndexes).add(value < 0 ? ~value : value));
+        return base.toggleEvents(eventIndexes, graph).replaceMarks(base.marks.toggleMarks(markNumbers));
     }
 
-    /** Visits the events that are in exactly one of the states of {@code frontier} and of its base. */
+    /**
+     * Visits the events that are in exactly one of the states of {@code frontier} and of its base, and the complements of
+     * the {@linkplain EventMarks#listDifferences mark numbers} that are.
+     */
     private void visitDelta(int frontier, IntConsumer visitor) {
         if (FrontierTable.isSingleton(frontier)) {
             StateEvent event = graph.getEvent(FrontierTable.getSingletonElement(frontier));
@@ -181,10 +191,23 @@ final class StateStore {
             delta = requireNonNull(store.get(createDeltaKey(frontier)), "a committed state delta is missing");
         }
         ByteReader reader = new ByteReader(delta);
-        int index = 0;
+        if (graph.isRanked()) {
+            readAscending(reader.readSection(), markNumber -> visitor.accept(~markNumber));
+        }
+        readAscending(reader, visitor);
+    }
+
+    private static void writeAscending(IntArrayList values, ByteWriter writer) {
+        for (int i = 0; i < values.size(); i++) {
+            writer.writeVarint(values.getInt(i) - (i == 0 ? 0 : values.getInt(i - 1)));
+        }
+    }
+
+    private static void readAscending(ByteReader reader, IntConsumer visitor) {
+        int value = 0;
         while (reader.getRemaining() > 0) {
-            index += reader.readVarint();
-            visitor.accept(index);
+            value += reader.readVarint();
+            visitor.accept(value);
         }
     }
 

@@ -11,12 +11,17 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** P6: only a concurrent change undoes a change, and a removed moderator gains nothing from parents or timestamps. */
+@ParameterizedClass
+@EnumSource(RoomVersion.class)
 class CausalResolutionTest {
     private static final String ADMIN = "@admin:north";
     private static final String MODERATOR = "@mod:west";
@@ -24,7 +29,13 @@ class CausalResolutionTest {
     private static final String BYSTANDER = "@bystander:south";
     private static final String NEWCOMER = "@new:west";
 
-    private TestRoom room = createRoom(Event.CURRENT_FORMAT);
+    private final RoomVersion version;
+    private TestRoom room;
+
+    CausalResolutionTest(RoomVersion version) {
+        this.version = version;
+        room = createRoom(version, Event.CURRENT_FORMAT);
+    }
 
     @Test
     void keepsBanByModeratorWhoIsDemotedLater() {
@@ -92,7 +103,7 @@ class CausalResolutionTest {
 
     @Test
     void keepsVerdictOfLegacyJoinButNotItsStateReset() {
-        room = createRoom(Event.LEGACY_FORMAT);
+        room = createRoom(RoomVersion.MATRIX_12, Event.LEGACY_FORMAT);
         int base = room.frontier;
         room.setMembership(MODERATOR, USER, "ban");
         setModeratorLevel(0);
@@ -111,7 +122,7 @@ class CausalResolutionTest {
     /** No event is concurrent with the ban or the topic, but a state with both would let a banned user change the room. */
     @Test
     void cancelsLegacyChangeThatOnlyTheResetOfBanAuthorizes() {
-        room = createRoom(Event.LEGACY_FORMAT);
+        room = createRoom(RoomVersion.MATRIX_12, Event.LEGACY_FORMAT);
         int base = room.frontier;
         room.setMembership(ADMIN, MODERATOR, "ban");
         room.setPowerLevels("{'users':{'%s':50}}".formatted(MODERATOR));
@@ -127,7 +138,7 @@ class CausalResolutionTest {
 
     @Test
     void restoresLeaveThatWasRepeatedAfterItsReset() {
-        room = createRoom(Event.LEGACY_FORMAT);
+        room = createRoom(RoomVersion.MATRIX_12, Event.LEGACY_FORMAT);
         int base = room.setMembership(USER, USER, "join");
         room.clockMillis = 0;
         room.setMembership(USER, USER, "leave");
@@ -142,7 +153,7 @@ class CausalResolutionTest {
 
     @Test
     void keepsRestoredJoinThatLineageOfLegacyJoinOmits() {
-        room = createRoom(Event.LEGACY_FORMAT);
+        room = createRoom(RoomVersion.MATRIX_12, Event.LEGACY_FORMAT);
         int base = room.frontier;
         room.setMembership(NEWCOMER, NEWCOMER, "join");
         room.setJoinRule("invite");
@@ -201,7 +212,7 @@ class CausalResolutionTest {
 
     /** Returns whether the state is unchanged by events that the moderator's server writes after the removal. */
     private boolean survivesAttack(Random random) {
-        room = TestRoom.createPublicRoom(1 + random.nextInt(Event.CURRENT_FORMAT), MODERATOR);
+        room = TestRoom.createPublicRoom(version, 1 + random.nextInt(Event.CURRENT_FORMAT), MODERATOR);
         List<Integer> frontiers = new ArrayList<>(List.of(
                 setModeratorLevel(random.nextBoolean() ? 50 : 100),
                 room.setMembership(ADMIN, ADMIN, "join"),
@@ -231,7 +242,7 @@ class CausalResolutionTest {
 
     /** Returns whether {@link #USER} stays joined although the demoted moderator may still send power levels. */
     private boolean survivesAttackAfterPartialDemotion(Random random) {
-        room = TestRoom.createPublicRoom(1 + random.nextInt(Event.CURRENT_FORMAT), MODERATOR, NEWCOMER, USER);
+        room = TestRoom.createPublicRoom(version, 1 + random.nextInt(Event.CURRENT_FORMAT), MODERATOR, NEWCOMER, USER);
         String levels = "{'users':{'" + USER + "':75,'" + NEWCOMER + "':50,'" + MODERATOR + "':%d}}";
         List<Integer> frontiers = new ArrayList<>(
                 List.of(room.setPowerLevels(levels.formatted(100)), room.setPowerLevels(levels.formatted(50))));
@@ -263,8 +274,8 @@ class CausalResolutionTest {
         room.mergeBranches(frontiers.stream().mapToInt(Integer::intValue).toArray());
     }
 
-    private static TestRoom createRoom(int format) {
-        TestRoom created = TestRoom.createPublicRoom(format, ADMIN, MODERATOR, USER, BYSTANDER);
+    private static TestRoom createRoom(RoomVersion version, int format) {
+        TestRoom created = TestRoom.createPublicRoom(version, format, ADMIN, MODERATOR, USER, BYSTANDER);
         created.setPowerLevels(formatLevels(50, 0));
         return created;
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -91,9 +92,9 @@ final class ModerationHistory {
         }
     }
 
-    ModerationHistory(int seed, int sideCount) {
+    ModerationHistory(RoomVersion version, int seed, int sideCount) {
         random = new Random(seed * 7919L + 1);
-        BitSet base = createRoom();
+        BitSet base = createRoom(version);
         BitSet[] sides = new BitSet[sideCount];
         Arrays.setAll(sides, _ -> (BitSet) base.clone());
         int[] sideIndexes = random.ints(USERS.size(), 0, sideCount).toArray();
@@ -106,8 +107,35 @@ final class ModerationHistory {
                 appendIfAuthorized(side, generateBody(USERS.get(userIndex), graph.getState(mergePast(side))));
             }
         }
-        base.set(0, nodes.size());
-        resolvedState = graph.getState(mergePast(base));
+        resolvedState = resolveAllEvents();
+    }
+
+    /** Has the creator ban {@code userId} after all events. */
+    void banUser(String userId) {
+        appendIfAuthorized(listAllEvents(), createMemberBody(CREATOR, userId, "ban"));
+    }
+
+    /** Has {@code sender} try {@code count} random events, each of which cites one or two random events. */
+    void appendForks(String sender, int count) {
+        for (int i = 0; i < count; i++) {
+            BitSet past = new BitSet();
+            random.ints(1 + random.nextInt(2), SETUP_EVENT_COUNT - 1, nodes.size())
+                    .forEach(index -> {
+                        past.or(nodes.get(index).past);
+                        past.set(index);
+                    });
+            appendIfAuthorized(past, generateBody(sender, graph.getState(mergePast(past))));
+        }
+    }
+
+    RoomState resolveAllEvents() {
+        return graph.getState(mergePast(listAllEvents()));
+    }
+
+    private BitSet listAllEvents() {
+        BitSet indexes = new BitSet();
+        indexes.set(0, nodes.size());
+        return indexes;
     }
 
     Node findNode(StateEvent event) {
@@ -119,9 +147,9 @@ final class ModerationHistory {
         return findNode(resolvedState.get(node.event.getType(), node.event.getStateKey()));
     }
 
-    private BitSet createRoom() {
+    private BitSet createRoom(RoomVersion version) {
         BitSet past = new BitSet();
-        appendIfAuthorized(past, createBody(CREATOR, EventTypes.CREATE, "", "{}"));
+        appendIfAuthorized(past, TestEvents.createRootBody(CREATOR, version));
         appendIfAuthorized(past, createMemberBody(CREATOR, CREATOR, "join"));
         appendIfAuthorized(past, generateJoinRule(CREATOR));
         appendIfAuthorized(past, createLevels(CREATOR, INITIAL_LEVELS, 50));

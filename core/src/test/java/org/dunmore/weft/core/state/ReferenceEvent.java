@@ -31,7 +31,8 @@ final class ReferenceEvent {
     final boolean followsCreate;
     final boolean isAuthorized;
 
-    ReferenceEvent(Event event, List<ReferenceEvent> parents) {
+    /** @param rankedState the state before the event in a ranked room, which has no reference here, or else null */
+    ReferenceEvent(Event event, List<ReferenceEvent> parents, Map<String, ReferenceEvent> rankedState) {
         this.event = event;
         this.parents = parents;
         sender = event.body().sender();
@@ -49,11 +50,10 @@ final class ReferenceEvent {
         frontier = accepted.stream()
                 .filter(candidate -> accepted.stream().noneMatch(other -> other.ancestors.contains(candidate)))
                 .toList();
-        isLegacy = event.format() == Event.LEGACY_FORMAT && parents.stream().allMatch(parent -> parent.isLegacy);
-        stateBefore = !isLegacy && frontier.stream().anyMatch(element -> element.isLegacy)
-                ? new ReferenceCausalReplay(accepted, Map.of()).replayEvents()
-                : ReferenceResolver.resolveStates(
-                        frontier.stream().map(element -> element.stateAfter).toList(), accepted, isLegacy);
+        isLegacy = rankedState == null
+                && event.format() == Event.LEGACY_FORMAT
+                && parents.stream().allMatch(parent -> parent.isLegacy);
+        stateBefore = rankedState == null ? resolveFrontier(accepted) : rankedState;
         followsCreate = stateBefore.keySet().equals(Set.of(ReferenceRules.CREATE));
         for (String authKey : selectAuthKeys()) {
             if (stateBefore.containsKey(authKey)) {
@@ -65,6 +65,13 @@ final class ReferenceEvent {
         if (isAcceptedState()) {
             stateAfter.put(key, this);
         }
+    }
+
+    private Map<String, ReferenceEvent> resolveFrontier(List<ReferenceEvent> accepted) {
+        return !isLegacy && frontier.stream().anyMatch(element -> element.isLegacy)
+                ? new ReferenceCausalReplay(accepted, Map.of()).replayEvents()
+                : ReferenceResolver.resolveStates(
+                        frontier.stream().map(element -> element.stateAfter).toList(), accepted, isLegacy);
     }
 
     boolean isAcceptedState() {

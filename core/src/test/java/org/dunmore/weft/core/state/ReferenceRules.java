@@ -46,6 +46,9 @@ final class ReferenceRules {
         if (!getMembership(event.sender).equals("join")) {
             return false;
         }
+        if (event.type.equals(EventTypes.THIRD_PARTY_INVITE)) {
+            return level >= getProperty("invite", 0);
+        }
         if (event.type.equals(EventTypes.SEAL)) {
             return level >= getProperty("ban", 50) && level > getSealTargetLevel(event.stateKey);
         }
@@ -90,7 +93,8 @@ final class ReferenceRules {
                 (event.followsCreate && isOwn && event.sender.equals(create.sender))
                         || (isOwn
                                 && !sender.equals("ban")
-                                && (joinRule.equals("public") || sender.matches("invite|join")));
+                                && (joinRule.equals("public")
+                                        || (!joinRule.equals("private") && sender.matches("invite|join"))));
             case "invite" -> sender.equals("join") && !target.matches("join|ban") && level >= getProperty("invite", 0);
             case "leave" ->
                 isOwn

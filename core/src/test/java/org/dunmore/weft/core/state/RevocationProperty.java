@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.AuthRules;
+import org.dunmore.weft.core.auth.JoinRule;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
@@ -41,7 +42,11 @@ final class RevocationProperty {
         /** Concurrent levels of a higher rank promote its target to its rank, or raise the ban level above it. */
         FORBIDDEN_BY_HIGHER_USER,
         /** It is authorized only through power levels whose own sender is revoked. */
-        LEVELS_REVOKED
+        LEVELS_REVOKED,
+        /** Its sender, or their inviter, joined uninvited while a higher user, or any after their removal, closed the room. */
+        SENDER_EXCLUDED,
+        /** Its target had lowered their own level, and concurrently acts at a former level of at least its rank. */
+        TARGET_SELF_LOWERED
     }
 
     /** {@code exemption} is the first that applies, or null. */
@@ -93,9 +98,20 @@ final class RevocationProperty {
         } else if (revocation.isSealInForce) {
             return current != null && current.isSealInForce ? null : Violation.LOST_SEAL;
         } else if (revocation.event.getMembership() == Membership.BAN) {
-            return membership == Membership.BAN ? null : Violation.LOST_BAN;
+            return membership == Membership.BAN || (membership == Membership.LEAVE && isUnbanned(revocation))
+                    ? null
+                    : Violation.LOST_BAN;
         }
         return membership == Membership.JOIN || membership == Membership.INVITE ? Violation.LOST_KICK : null;
+    }
+
+    /** A concurrent kick can win the key against such an unban, and is then no descendant of the ban. */
+    private boolean isUnbanned(Node ban) {
+        return nodes.stream()
+                .anyMatch(node -> node.hasSameKey(ban)
+                        && node.event.getMembership() == Membership.LEAVE
+                        && node.descendsFrom(ban)
+                        && StateEvent.getMembershipOrNone(node.event.getReplacedEvent()) == Membership.BAN);
     }
 
     /** A dependent change of a user above the revocation's rank may stay, or a moderator could remove an administrator. */
@@ -209,7 +225,37 @@ final class RevocationProperty {
                                 && node.before.getPowerLevels().getBanLevel() <= rank))) {
             return Exemption.FORBIDDEN_BY_HIGHER_USER;
         }
-        return needsContestedLevels(revocation) ? Exemption.LEVELS_REVOKED : null;
+        if (needsContestedLevels(revocation)) {
+            return Exemption.LEVELS_REVOKED;
+        }
+        if (streamLevels(revocation)
+                .filter(levels -> levels.event.getSender().equals(target) && levels.compareLevel(target) < 0)
+                .anyMatch(levels -> nodes.stream()
+                        .anyMatch(node -> node.event.getSender().equals(target)
+                                && node.isConcurrent(levels)
+                                && node.getRank() >= rank))) {
+            return Exemption.TARGET_SELF_LOWERED;
+        }
+        return isExcluded(revocation.before.get(EventTypes.MEMBER, revocation.event.getSender()))
+                ? Exemption.SENDER_EXCLUDED
+                : null;
+    }
+
+    private boolean isExcluded(StateEvent memberEvent) {
+        Node node = history.findNode(memberEvent);
+        Membership replaced = StateEvent.getMembershipOrNone(memberEvent.getReplacedEvent());
+        if (memberEvent.getMembership() == Membership.INVITE
+                || replaced == Membership.JOIN
+                || replaced == Membership.INVITE) {
+            return isExcluded(node.before.get(EventTypes.MEMBER, memberEvent.getSender()));
+        }
+        boolean wasRemoved =
+                replaced != Membership.NONE && memberEvent.getReplacedEvent().isPowerEvent();
+        return nodes.stream()
+                .anyMatch(other -> other.event.getType().equals(EventTypes.JOIN_RULES)
+                        && other.event.change.joinRule() == JoinRule.INVITE
+                        && other.isConcurrent(node)
+                        && (other.getRank() > node.getRank() || wasRemoved));
     }
 
     private boolean needsContestedLevels(Node node) {

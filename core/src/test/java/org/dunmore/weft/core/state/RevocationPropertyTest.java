@@ -2,78 +2,134 @@ package org.dunmore.weft.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.state.RevocationProperty.Result;
 import org.dunmore.weft.core.state.RevocationProperty.Violation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The {@link RevocationProperty} for the replay alone, without the repairs that servers write. */
+/** The {@link RevocationProperty} for the replays alone, without the repairs that servers write. */
 class RevocationPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.revocation.seeds", 2000);
 
-    private static final List<List<Result>> RESULTS_BY_SEED = IntStream.range(0, SEED_COUNT)
-            .mapToObj(seed -> RevocationProperty.checkHistory(new ModerationHistory(seed, 2 + seed % 2)))
-            .toList();
+    /** The lists are by seed. */
+    private static final Map<RoomVersion, List<List<Result>>> RESULTS = new EnumMap<>(RoomVersion.class);
 
-    @Test
-    void holdsWithoutExemptionsIfNoEventsAreConcurrent() {
+    static {
+        for (RoomVersion version : RoomVersion.values()) {
+            RESULTS.put(
+                    version,
+                    IntStream.range(0, SEED_COUNT)
+                            .mapToObj(seed ->
+                                    RevocationProperty.checkHistory(new ModerationHistory(version, seed, 2 + seed % 2)))
+                            .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(RoomVersion.class)
+    void holdsWithoutExemptionsIfNoEventsAreConcurrent(RoomVersion version) {
         assertThat(IntStream.range(0, 200)
-                        .mapToObj(seed -> RevocationProperty.checkHistory(new ModerationHistory(seed, 1)))
+                        .mapToObj(seed -> RevocationProperty.checkHistory(new ModerationHistory(version, seed, 1)))
                         .flatMap(List::stream))
                 .isNotEmpty()
                 .allMatch(result ->
                         result.exemption() == null && result.violations().isEmpty());
     }
 
-    @Test
-    void exemptsAtMostAFifthOfTheRevocations() {
-        List<Result> results = RESULTS_BY_SEED.stream().flatMap(List::stream).toList();
+    @ParameterizedTest
+    @EnumSource(RoomVersion.class)
+    void exemptsAtMostAFifthOfTheRevocations(RoomVersion version) {
+        List<Result> results =
+                RESULTS.get(version).stream().flatMap(List::stream).toList();
 
         assertThat(results.stream().filter(result -> result.exemption() != null).count())
                 .isBetween(1L, results.size() / 5L);
     }
 
-    @Test
-    @ExpectedToFail("the replay takes a concurrent kick for an unban; servers repair that")
-    void keepsBans() {
-        assertNoViolation(Violation.LOST_BAN);
+    @ParameterizedTest
+    @EnumSource(names = {"LOST_BAN", "LOST_KICK", "KEPT_CHANGE_OF_TARGET", "KEPT_DEPENDENT_CHANGE"})
+    void rankedReplayKeepsRemovalsAndCancelsChanges(Violation violation) {
+        assertNoViolation(RoomVersion.WEFT_1, violation);
     }
 
     @Test
-    @ExpectedToFail("the replay takes a concurrent profile change for a rejoin; servers repair that")
+    @ExpectedToFail(
+            "concurrent power levels of a higher user, or with another demotion, win the key; servers repair that")
+    void rankedReplayKeepsDemotions() {
+        assertNoViolation(RoomVersion.WEFT_1, Violation.LOST_DEMOTION);
+    }
+
+    @Test
+    @ExpectedToFail("a concurrent lift by a user of at least the same level can win the key; servers repair that")
+    void rankedReplayKeepsSeals() {
+        assertNoViolation(RoomVersion.WEFT_1, Violation.LOST_SEAL);
+    }
+
+    @Test
+    void rankedReplayIgnoresTheForksOfABannedUser() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(RevocationPropertyTest::changesStateAfterBan))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("the causal replay takes a concurrent kick for an unban; servers repair that")
+    void keepsBans() {
+        assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_BAN);
+    }
+
+    @Test
+    @ExpectedToFail("the causal replay takes a concurrent profile change for a rejoin; servers repair that")
     void keepsKicks() {
-        assertNoViolation(Violation.LOST_KICK);
+        assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_KICK);
     }
 
     @Test
     @ExpectedToFail("concurrent power levels replace the whole map; servers repair that")
     void keepsDemotions() {
-        assertNoViolation(Violation.LOST_DEMOTION);
+        assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_DEMOTION);
     }
 
     @Test
     @ExpectedToFail("the seal event of the lower user is replayed last; servers repair that")
     void keepsSeals() {
-        assertNoViolation(Violation.LOST_SEAL);
+        assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_SEAL);
     }
 
     @Test
-    @ExpectedToFail("the replay keeps the changes of a user whose revocation is overridden or is replayed late")
+    @ExpectedToFail("the causal replay keeps the changes of a user whose revocation is overridden or is replayed late")
     void cancelsConcurrentChangesOfTheTarget() {
-        assertNoViolation(Violation.KEPT_CHANGE_OF_TARGET);
+        assertNoViolation(RoomVersion.MATRIX_12, Violation.KEPT_CHANGE_OF_TARGET);
     }
 
     @Test
-    @ExpectedToFail("the replay decides a power event before the invite and the join that it needs")
+    @ExpectedToFail("the causal replay decides a power event before the invite and the join that it needs")
     void cancelsDependentChanges() {
-        assertNoViolation(Violation.KEPT_DEPENDENT_CHANGE);
+        assertNoViolation(RoomVersion.MATRIX_12, Violation.KEPT_DEPENDENT_CHANGE);
     }
 
-    private static void assertNoViolation(Violation violation) {
+    private static boolean changesStateAfterBan(int seed) {
+        ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2);
+        String userId = ModerationHistory.USERS.get(1 + seed / 2 % (ModerationHistory.USERS.size() - 1));
+        history.banUser(userId);
+        RoomState before = history.resolveAllEvents();
+        assertThat(before.getMembership(userId)).isEqualTo(Membership.BAN);
+        history.appendForks(userId, 12);
+        return !Arrays.equals(before.computeDigest(), history.resolveAllEvents().computeDigest());
+    }
+
+    private static void assertNoViolation(RoomVersion version, Violation violation) {
         assertThat(IntStream.range(0, SEED_COUNT)
-                        .filter(seed -> RESULTS_BY_SEED.get(seed).stream()
+                        .filter(seed -> RESULTS.get(version).get(seed).stream()
                                 .anyMatch(result -> result.exemption() == null
                                         && result.violations().contains(violation))))
                 .as("seeds with %s", violation)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -43,9 +44,9 @@ final class SplitHistory {
      * @param delay the number of events that a side creates while one event reaches the side's other servers
      * @param burstLength the number of events that a server creates before it applies other servers' events
      */
-    SplitHistory(int sideEventCount, double statePercent, int delay, int burstLength) {
+    SplitHistory(RoomVersion version, int sideEventCount, double statePercent, int delay, int burstLength) {
         Arrays.setAll(users, user -> "@user" + user + ":server" + user % SERVER_COUNT + ".example.org");
-        appendEvent(TestEvents.createBody(TestRoom.CREATOR, EventTypes.CREATE, "", "{}"));
+        appendEvent(TestEvents.createRootBody(TestRoom.CREATOR, version));
         appendEvent(TestEvents.createMemberBody(TestRoom.CREATOR, TestRoom.CREATOR, "join"), 0);
         appendEvent(TestEvents.createBody(TestRoom.CREATOR, EventTypes.JOIN_RULES, "", "{'join_rule':'public'}"), 1);
         appendEvent(createLevels(TestRoom.CREATOR, PowerLevels.NONE, 0), 2);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.store.MemoryStore;
 
@@ -33,6 +34,7 @@ public final class StateBenchmark {
         for (String benchmarkCase : arguments.length > 0 ? arguments : DEFAULT_CASES) {
             String[] fields = benchmarkCase.split(",", -1);
             SplitHistory history = new SplitHistory(
+                    RoomVersion.valueOf(System.getProperty("weft.state.version", "WEFT_1")),
                     SIDE_EVENT_COUNT,
                     Double.parseDouble(fields[0]),
                     Integer.parseInt(fields[1]),

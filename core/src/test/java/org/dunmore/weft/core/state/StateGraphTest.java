@@ -11,17 +11,26 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Examples, and bounds on the deterministic work count for large and hostile histories. */
+@ParameterizedClass
+@EnumSource(RoomVersion.class)
 class StateGraphTest {
     private static final String ATTACKER = "@attacker:east";
     private static final int FORK_COUNT = 10_000;
 
-    private final TestRoom room = TestRoom.createPublicRoom(ATTACKER, "@mod:west");
+    private final TestRoom room;
+
+    StateGraphTest(RoomVersion version) {
+        room = TestRoom.createPublicRoom(version, Event.CURRENT_FORMAT, ATTACKER, "@mod:west");
+    }
 
     @Test
     void reportsDifferencesAndDigest() {

@@ -9,16 +9,22 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Runs ruma's state resolution vectors. The two room version 11 cases expect v2.0 results and do not apply. */
+@ParameterizedClass
+@EnumSource(RoomVersion.class)
 class StateResolutionVectorsTest {
     private static final Path VECTORS_DIRECTORY = Path.of("../../shared/vectors/state-resolution");
 
@@ -26,6 +32,9 @@ class StateResolutionVectorsTest {
     private final TreeMap<String, JsonNode> fixtures = new TreeMap<>();
 
     private final List<String> labels = new ArrayList<>();
+
+    @Parameter
+    RoomVersion version;
 
     @ParameterizedTest
     @ValueSource(
@@ -92,12 +101,12 @@ class StateResolutionVectorsTest {
                         .orElseThrow());
     }
 
-    /** Returns the event {@code index}, converted to room version 12. */
+    /** Returns the event {@code index}, converted to {@link #version}. */
     private Event convertEvent(int index, int format) {
         JsonNode fixture = fixtures.get(labels.get(index));
         ObjectNode content = (ObjectNode) fixture.get("content");
         if (index == 0) {
-            content.put("room_version", "12");
+            content.put("room_version", version.getIdentifier());
         }
         if (content.get("users") instanceof ObjectNode users) {
             users.remove(fixtures.get(labels.getFirst()).get("sender").asString());

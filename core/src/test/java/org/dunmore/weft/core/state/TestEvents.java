@@ -2,6 +2,7 @@ package org.dunmore.weft.core.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -18,6 +19,10 @@ final class TestEvents {
     /** Single quotes in {@code content} stand for double quotes. */
     static EventBody createBody(String sender, String type, String stateKey, String content) {
         return new EventBody(sender, type, stateKey, content.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    static EventBody createRootBody(String sender, RoomVersion version) {
+        return createBody(sender, EventTypes.CREATE, "", "{'room_version':'" + version.getIdentifier() + "'}");
     }
 
     static EventBody createMemberBody(String sender, String target, String membership) {

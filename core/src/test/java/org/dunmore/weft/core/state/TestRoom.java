@@ -2,6 +2,7 @@ package org.dunmore.weft.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -21,13 +22,13 @@ final class TestRoom {
 
     /** Returns a public room that {@link #CREATOR} and {@code members} have joined, without power levels. */
     static TestRoom createPublicRoom(String... members) {
-        return createPublicRoom(Event.CURRENT_FORMAT, members);
+        return createPublicRoom(RoomVersion.MATRIX_12, Event.CURRENT_FORMAT, members);
     }
 
-    static TestRoom createPublicRoom(int format, String... members) {
+    static TestRoom createPublicRoom(RoomVersion version, int format, String... members) {
         TestRoom room = new TestRoom();
         room.format = format;
-        room.acceptEvent(TestEvents.createBody(CREATOR, EventTypes.CREATE, "", "{}"));
+        room.acceptEvent(TestEvents.createRootBody(CREATOR, version));
         room.setMembership(CREATOR, CREATOR, "join");
         room.setJoinRule("public");
         for (String member : members) {

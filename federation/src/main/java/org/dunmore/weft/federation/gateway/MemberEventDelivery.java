@@ -496,6 +496,10 @@ public final class MemberEventDelivery {
             if (progress == Progress.UNKNOWN_USER) {
                 return UndeliveredInvite.Cause.UNKNOWN_USER;
             }
+            Peer peer = directory.findPeer(serverName);
+            if (peer != null && peer.lacksRoomVersion(owner.room)) {
+                return UndeliveredInvite.Cause.OUTDATED_SERVER;
+            }
             if (progress == Progress.DELIVERED
                     || progress == Progress.OUTDATED
                     || owner.room.getServers().isJoined(serverName)) {
@@ -504,7 +508,6 @@ public final class MemberEventDelivery {
             if (progress == Progress.DROPPED || progress == Progress.WITHDRAWN) {
                 return UndeliveredInvite.Cause.DROPPED;
             }
-            Peer peer = directory.findPeer(serverName);
             if (peer == null) {
                 return UndeliveredInvite.Cause.UNKNOWN_SERVER;
             }

@@ -3,15 +3,16 @@ package org.dunmore.weft.federation.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Descriptor;
-import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.jspecify.annotations.Nullable;
 
 /** What this server knows of another, across connections. */
@@ -44,6 +45,10 @@ public final class Peer {
 
     final PathEstimator path = new PathEstimator();
     String reportedSiteName = "";
+
+    /** Whether the last {@code Hello} named features, but not that of ranked rooms. Every earlier release names one. */
+    boolean earlierRelease;
+
     int dialCount;
     int failureCount;
 
@@ -260,6 +265,11 @@ public final class Peer {
         return now - Math.max(penaltyEndMillis, protocolFaults.getEndMillis()) < PROBATION_MILLIS;
     }
 
+    /** Returns whether the peer, by its last {@code Hello}, would refuse the root of {@code room} for its version. */
+    public boolean lacksRoomVersion(Room room) {
+        return earlierRelease && room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_1;
+    }
+
     public PeerStatus getStatus(long now) {
         boolean throttled = protocolFaults.getEndMillis() > now || overheadBudget.getAvailableMillis(now) > now;
         return new PeerStatus(
@@ -269,9 +279,7 @@ public final class Peer {
                 path.getRoundTripMillis(),
                 failureCount > 0 ? failedSinceWallMillis : -1,
                 throttled ? evidence : "",
-                connection != null
-                        && !connection.features.isEmpty()
-                        && !connection.hasFeature(ProofListRequest.FEATURE));
+                earlierRelease);
     }
 
     long getCongestionMillis() {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundTripMillis -1 if never measured
  * @param unreachableSinceMillis the wall-clock time of the first failed contact since the last success, or -1
  * @param throttleEvidence why the peer is throttled now; empty if it is not
- * @param earlierRelease whether the peer is connected and lacks the features of the release that introduced contested redactions
+ * @param earlierRelease whether the peer last named the features of a release without ranked rooms and contested redactions
  */
 public record PeerStatus(
         String name,

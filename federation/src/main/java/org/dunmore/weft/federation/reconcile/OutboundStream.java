@@ -265,10 +265,16 @@ final class OutboundStream implements Connection.StreamWorker {
         mayRead = (rights.getAdmittingServers().contains(serverName)
                         && (request.joiningUser().isEmpty() || local.isAdmitting()))
                 || local.admitsJoin(serverName, request.joiningUser());
+        // That peer would refuse the first pack as malformed, and suspend this server.
+        boolean lacksVersion = connection.getPeer().lacksRoomVersion(room);
+        if (mayRead && lacksVersion) {
+            mayRead = false;
+            rights.reportUnsupportedVersion(serverName);
+        }
         deferJoinWithoutStorage();
         noticePosition = removalNotice.getPosition();
         int[] formerPositions = removalPositions;
-        removalPositions = mayRead || !request.joiningUser().isEmpty()
+        removalPositions = mayRead || lacksVersion || !request.joiningUser().isEmpty()
                 ? new int[0]
                 : rights.listRemovalPositions(serverName, noticePosition);
         boolean removalChanged = !Arrays.equals(removalPositions, formerPositions);

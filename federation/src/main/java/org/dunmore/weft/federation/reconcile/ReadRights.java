@@ -19,9 +19,13 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.ForkedInvites;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Who may read a room, by the state that was current at the last refresh. */
 final class ReadRights {
+    private static final Logger LOG = LoggerFactory.getLogger(ReadRights.class);
+
     private final Room room;
     private final ForkedInvites forkedInvites;
     private Set<String> joinedServers = Set.of();
@@ -41,6 +45,9 @@ final class ReadRights {
 
     /** The position of the join that reopened the room, for each of the last servers before it. */
     private final Map<String, Integer> grantedPositions = new HashMap<>();
+
+    /** The servers that {@link #reportUnsupportedVersion} has logged. */
+    private final Set<String> reportedServers = new HashSet<>();
 
     ReadRights(Room room) {
         this.room = room;
@@ -146,6 +153,17 @@ final class ReadRights {
         state.forEach(event ->
                 invited[0] |= event.getMembership() == Membership.INVITE && mayJoin(serverName, event.getStateKey()));
         return invited[0];
+    }
+
+    /** Logs once that {@code serverName} gets nothing of the room, because its release lacks the room's version. */
+    void reportUnsupportedVersion(String serverName) {
+        if (reportedServers.add(serverName)) {
+            LOG.warn(
+                    "{} cannot join {}: its release does not support the room version {}; upgrade that server",
+                    serverName,
+                    room.getId(),
+                    room.getStateGraph().getRoomVersion().getIdentifier());
+        }
     }
 
     void grantPast(String serverName, int position) {

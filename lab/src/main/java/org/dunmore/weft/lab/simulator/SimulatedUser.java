@@ -30,9 +30,10 @@ import org.jspecify.annotations.Nullable;
 public record SimulatedUser(Simulation simulation, SimulatedServer server, String id) {
     /** Creates a room with {@code joinRule}, which is {@code public} or {@code invite}. */
     public CompletableFuture<RoomId> createRoom(String joinRule) {
+        String content = "{\"room_version\":\"" + simulation.getRoomVersion().getIdentifier() + "\"}";
         return runRequest(_ -> CompletableFuture.completedFuture(null), node -> {
                     RoomRegistry rooms = node.getRooms();
-                    Room room = rooms.createRoom(id, "{\"room_version\":\"12\"}".getBytes(UTF_8));
+                    Room room = rooms.createRoom(id, content.getBytes(UTF_8));
                     rooms.authorEvent(room, createMemberBody(this, "join"));
                     rooms.authorEvent(room, createPowerLevelsBody(Map.of()));
                     rooms.authorEvent(

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.RoomId;
@@ -50,6 +51,7 @@ public final class Simulation {
     private final List<FrameListener> frameListeners = new ArrayList<>();
 
     private @Nullable Consumer<String> traceOutput;
+    private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "MATRIX_12"));
 
     /** Creates servers that are not yet started, on one local network. */
     public Simulation(long seed, int serverCount) {
@@ -63,6 +65,16 @@ public final class Simulation {
 
     public SimulatedNetwork getNetwork() {
         return network;
+    }
+
+    public RoomVersion getRoomVersion() {
+        return roomVersion;
+    }
+
+    /** Sets the version of the rooms that users create later. */
+    public Simulation setRoomVersion(RoomVersion version) {
+        roomVersion = version;
+        return this;
     }
 
     public SplittableRandom getRandom() {

@@ -3,14 +3,19 @@ package org.dunmore.weft.lab.hostile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(RoomVersion.class)
 class ForkFloodTest {
     private static final int SERVER_COUNT = 6;
     private static final long ATTACK_MILLIS = 60_000;
@@ -19,10 +24,13 @@ class ForkFloodTest {
     /** Each import is merged before anything else runs, so only concurrent honest events are tips. */
     private static final int MAX_TIP_COUNT = SERVER_COUNT + 2;
 
+    @Parameter
+    RoomVersion version;
+
     @ParameterizedTest
     @EnumSource(names = {"FORK_FLOOD", "STATE_FORK_FLOOD"})
     void aLoneAttackerGetsAFewDozenForksIntoEachServer(Behavior behavior) {
-        AttackFixture fixture = new AttackFixture(1, SERVER_COUNT, List.of(new Attacker(1, behavior)));
+        AttackFixture fixture = createFixture(new Attacker(1, behavior));
         int[] sentCount = {0};
         fixture.simulation.addFrameListener((source, _, frame) -> {
             if (!source.isHonest() && MessageCodec.decode(frame) instanceof PackChunk chunk && chunk.offset() == 0) {
@@ -41,16 +49,18 @@ class ForkFloodTest {
     @ParameterizedTest
     @EnumSource(names = {"FORK_FLOOD", "STATE_FORK_FLOOD"})
     void aColludingRelayDeliversItsForksButNoLastingTips(Behavior behavior) {
-        AttackFixture fixture = new AttackFixture(
-                1,
-                SERVER_COUNT,
-                List.of(new Attacker(1, behavior::createAttack, 2), new Attacker(2, Behavior.WITHHOLD)));
+        AttackFixture fixture =
+                createFixture(new Attacker(1, behavior::createAttack, 2), new Attacker(2, Behavior.WITHHOLD));
         // The lower bound shows that the measurement reaches the branches.
         assertThat(runAttack(fixture)).isBetween(MIB, 24 * MIB);
 
         assertThat(fixture.getHonestRooms())
                 .allSatisfy(
                         room -> assertThat(room.getChains().getBranchCount()).isGreaterThan(ForkFlood.FORK_COUNT));
+    }
+
+    private AttackFixture createFixture(Attacker... attackers) {
+        return new AttackFixture(1, SERVER_COUNT, List.of(attackers), simulation -> simulation.setRoomVersion(version));
     }
 
     /** Returns by how much an honest server's retained heap grew at most, sampled while the attack runs. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +32,9 @@ class RandomDepartureTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void joinedServersEndWithEqualTipsAndEveryConfirmedMessage(long seed) {
-        new DepartureRun(seed).runSeed();
+        for (RoomVersion version : RoomVersion.values()) {
+            new DepartureRun(version, seed).runSeed();
+        }
     }
 
     private static final class DepartureRun {
@@ -42,9 +45,9 @@ class RandomDepartureTest {
         private final List<EventId> messageIds = new ArrayList<>();
         private final List<String> trace = new ArrayList<>();
 
-        DepartureRun(long seed) {
+        DepartureRun(RoomVersion version, long seed) {
             random = new SplittableRandom(seed);
-            simulation = new Simulation(seed, random.nextInt(3, 10));
+            simulation = new Simulation(seed, random.nextInt(3, 10)).setRoomVersion(version);
             simulation.setTraceOutput(trace::add);
             if (seed % 2 == 0) {
                 // A long round trip lets joins and leaves cross without a cut.

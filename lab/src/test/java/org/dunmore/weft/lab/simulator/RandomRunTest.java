@@ -1,10 +1,12 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -13,6 +15,15 @@ class RandomRunTest {
     void keepsPromisesForThreeHundredSeeds() {
         assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "1-300", "--threads", "2"))
                 .isZero();
+    }
+
+    @Test
+    void keepsPromisesInRankedRooms() {
+        for (long seed = 1; seed <= 100; seed++) {
+            RandomRun run = new RandomRun(seed);
+            run.getSimulation().setRoomVersion(RoomVersion.WEFT_1);
+            assertThatCode(run::runSeed).as("seed %d", seed).doesNotThrowAnyException();
+        }
     }
 
     @Test

@@ -221,7 +221,8 @@ final class DoctorCommand implements Callable<Integer> {
                                 Level.WARNING,
                                 "peers",
                                 peer.name()
-                                        + " runs an earlier release, which can hide or erase messages for redactions that this server"
+                                        + " runs an earlier release, which cannot join rooms of version org.dunmore.weft.1,"
+                                        + " and can hide or erase messages for redactions that this server"
                                         + " regards as canceled; upgrade it before anyone runs \"weft erase\" with an event there"));
         status.otherWireFormats()
                 .forEach((name, wireFormat) -> printFinding(

@@ -18,11 +18,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** Tells clients what this server offers, and that encryption and push are not part of it. */
 final class CapabilityEndpoints {
     private static final int LATEST_MINOR_VERSION = 12;
-    private static final String CAPABILITIES = """
-            {"capabilities":{"m.room_versions":{"default":"12","available":{"12":"stable"}},
-            "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
-            "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
-            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""";
     private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:\\[\\]_-]{1,255}");
 
     private CapabilityEndpoints() {}
@@ -35,7 +30,13 @@ final class CapabilityEndpoints {
         versions.putObject("unstable_features");
         router.addRoute("GET", "/_matrix/client/versions", _ -> Response.fromJson(versions));
         router.addRoute("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
-        routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(CAPABILITIES));
+        String capabilities =
+                """
+            {"capabilities":{"m.room_versions":{"default":"%s","available":{"12":"stable","org.dunmore.weft.1":"stable"}},
+            "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
+            "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
+            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""".formatted(context.config().client().defaultRoomVersion().getIdentifier());
+        routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(capabilities));
 
         routes.addRoute(
                 "GET",

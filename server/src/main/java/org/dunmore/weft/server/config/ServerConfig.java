@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,7 @@ public record ServerConfig(
             Registration registration,
             boolean rateLimit,
             Set<InetAddress> trustedProxies,
+            RoomVersion defaultRoomVersion,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
 
@@ -111,11 +113,23 @@ public record ServerConfig(
                     table.getEnum("registration", Registration.CLOSED),
                     table.getBoolean("rate_limit", true),
                     table.getIpAddresses("trusted_proxies"),
+                    readRoomVersion(table),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),
                                     table.getRequiredPath("tls_key_file"))
                             : null);
+        }
+
+        private static RoomVersion readRoomVersion(TomlTable table) {
+            String identifier = table.getString("default_room_version", RoomVersion.WEFT_1.getIdentifier());
+            RoomVersion version = RoomVersion.findVersion(identifier);
+            if (version == null) {
+                throw table.createError(
+                        "default_room_version",
+                        "expected one of " + RoomVersion.listIdentifiers() + ", found \"" + identifier + "\"");
+            }
+            return version;
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
@@ -98,7 +99,12 @@ final class ApiFixture implements TimeSource, CommitGate {
     void restartServer(ServerConfig.Registration registration, boolean rateLimit) {
         Path unusedPath = Path.of("unused");
         ServerConfig.Client client = new ServerConfig.Client(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), registration, rateLimit, Set.of(), null);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                registration,
+                rateLimit,
+                Set.of(),
+                RoomVersion.WEFT_1,
+                null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);

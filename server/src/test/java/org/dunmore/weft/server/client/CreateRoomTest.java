@@ -2,10 +2,12 @@ package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,23 @@ class CreateRoomTest {
         assertThat(amal.createRoom(body)).isEqualTo(roomId);
         assertThat(amal.createRoom(body.replace('1', '2'))).isNotEqualTo(roomId);
         assertThat(server.registerUser("bo").createRoom(body)).isNotEqualTo(roomId);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            org.dunmore.weft.1 | {}
+            org.dunmore.weft.1 | {'invite':['@bo:new.test']}
+            12                 | {'invite':['@bo:new.test','@cy:old.test']}
+            12                 | {'room_version':'12'}
+            org.dunmore.weft.1 | {'room_version':'org.dunmore.weft.1','invite':['@cy:old.test']}
+            """)
+    void selectsAVersionThatTheInviteesServersSupport(String expectedVersion, String body) {
+        server.gateway.peerStatuses = List.of(
+                new PeerStatus("new.test", null, true, 1, -1, "", false),
+                new PeerStatus("old.test", null, false, 1, -1, "", true));
+
+        assertThat(server.getStateContent(amal.createRoom(body), "m.room.create", ""))
+                .isEqualTo("{'room_version':'" + expectedVersion + "'}");
     }
 
     @Test

@@ -3,6 +3,9 @@ package org.dunmore.weft.server.client.room;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -59,7 +62,8 @@ public final class CreateRoomEndpoint {
         if (alias != null && aliases.isTaken(alias)) {
             throw new MatrixException(400, "M_ROOM_IN_USE", "alias " + alias + " already exists");
         }
-        List<EventBody> events = RoomPlan.planEvents(session.userId(), body, alias, memberships);
+        List<EventBody> events =
+                RoomPlan.planEvents(session.userId(), body, alias, this::selectDefaultVersion, memberships);
 
         boolean federated = StateChangeParser.isFederated(events.getFirst());
         events.forEach(event -> validateEvent(event, alias, federated));
@@ -81,6 +85,17 @@ public final class CreateRoomEndpoint {
         }
         return Response.fromJson(
                 JsonFields.createObject().put("room_id", room.getId().toString()));
+    }
+
+    /** An invitee whose server runs an earlier release could not join a room of a later version. */
+    private RoomVersion selectDefaultVersion(List<String> invitees) {
+        Set<String> serverNames =
+                invitees.stream().map(Identifiers::getServerName).collect(Collectors.toSet());
+        boolean hasEarlierRelease = context.gateway().getPeerStatuses().stream()
+                .anyMatch(peer -> peer.earlierRelease() && serverNames.contains(peer.name()));
+        return hasEarlierRelease
+                ? RoomVersion.MATRIX_12
+                : context.config().client().defaultRoomVersion();
     }
 
     /** Applies the checks of {@code PUT /state} that are not authorization rules. */

@@ -7,9 +7,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.StateChangeParser;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -50,13 +51,21 @@ final class RoomPlan {
         this.request = request;
     }
 
-    /** Returns events that the authorization rules accept in this order, or throws {@link MatrixException}. */
+    /**
+     * Returns events that the authorization rules accept in this order, or throws {@link MatrixException}.
+     *
+     * @param versionSelector maps the invitees to the version of a room whose request names none
+     */
     static List<EventBody> planEvents(
-            String creator, JsonFields request, @Nullable String alias, Memberships memberships) {
+            String creator,
+            JsonFields request,
+            @Nullable String alias,
+            Function<List<String>, RoomVersion> versionSelector,
+            Memberships memberships) {
         RoomPlan plan = new RoomPlan(creator, request);
         String preset = plan.parsePreset();
         List<String> invitees = plan.parseInvitees();
-        plan.addCreateEvent(preset.equals(TRUSTED_PRESET) ? invitees : List.of());
+        plan.addCreateEvent(versionSelector.apply(invitees), preset.equals(TRUSTED_PRESET) ? invitees : List.of());
         plan.addEvent(EventTypes.MEMBER, creator, memberships.createContent(creator, Membership.JOIN));
         plan.addPowerLevels(preset);
         plan.addSetting(Aliases.CANONICAL_ALIAS_TYPE, "alias", alias);
@@ -94,13 +103,14 @@ final class RoomPlan {
                 .toList();
     }
 
-    private void addCreateEvent(List<String> trustedInvitees) {
-        if (!request.getString("room_version", StateChangeParser.ROOM_VERSION).equals(StateChangeParser.ROOM_VERSION)) {
+    private void addCreateEvent(RoomVersion defaultVersion, List<String> trustedInvitees) {
+        String version = request.getString("room_version", defaultVersion.getIdentifier());
+        if (RoomVersion.findVersion(version) == null) {
             throw new MatrixException(
-                    400, "M_UNSUPPORTED_ROOM_VERSION", "room_version must be " + StateChangeParser.ROOM_VERSION);
+                    400, "M_UNSUPPORTED_ROOM_VERSION", "room_version must be one of " + RoomVersion.listIdentifiers());
         }
         JsonFields content = request.getObjectOrEmpty("creation_content");
-        content.object().put("room_version", StateChangeParser.ROOM_VERSION).remove("creator");
+        content.object().put("room_version", version).remove("creator");
         creators.addAll(content.getStrings("additional_creators"));
         creators.addAll(trustedInvitees);
         if (!creators.isEmpty()) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.StateEvent;
@@ -140,10 +141,11 @@ class AutoSealTest extends TwoServerRoom {
         assertThat(alice.readTexts(room)).containsExactly("message");
     }
 
-    /** The concurrent event of the lower rank or the later time is replayed last. */
+    /** In room version 12, the concurrent event of the lower rank or the later time is replayed last. */
     @ParameterizedTest
     @ValueSource(strings = {"kick", "demotion"})
     void sealsAUserWhoIgnoresAnOverriddenChange(String change) {
+        room = creator.createRoom(RoomVersion.MATRIX_12, alice, bob, carol);
         creator.setLevel(room, carol, 100);
         healServers();
         east.wallMillis += 60_000;

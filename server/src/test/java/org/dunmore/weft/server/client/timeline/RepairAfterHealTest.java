@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -14,6 +15,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A revocation that lost its key stays outside the lineage for ever, but its repairs undo no later change. */
 class RepairAfterHealTest extends ThreeServerRoom {
+    RepairAfterHealTest() {
+        super(RoomVersion.MATRIX_12);
+    }
+
     @Test
     void keepsASelfDemotionAfterARestoredPromotion() {
         setLevel(westAdmin, moderator, 0);

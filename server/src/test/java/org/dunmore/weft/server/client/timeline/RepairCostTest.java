@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,10 @@ class RepairCostTest extends ThreeServerRoom {
     private static final int BAN_BYTES = 50_000;
     private static final int REDACTION_COUNT = 50;
     private static final long MAX_BYTES_PER_CHANGE = 50_000;
+
+    RepairCostTest() {
+        super(RoomVersion.MATRIX_12);
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ban cancels its target's concurrent grants, also if a repair has copied or restored them before the ban arrives. */
 class RepairedGrantTest extends ThreeServerRoom {
+    RepairedGrantTest() {
+        super(RoomVersion.MATRIX_12);
+    }
+
     /** The sender of the repairs has level 75, and so cannot withdraw a promotion to that level or above. */
     @ParameterizedTest
     @CsvSource({"50,false", "50,true", "75,false", "75,true", "100,false"})

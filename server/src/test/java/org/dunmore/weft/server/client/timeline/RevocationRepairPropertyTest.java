@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -20,13 +21,17 @@ import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.view.RepairPolicy;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random moderation on three servers with partial heals, wrong clocks, restarts and restores. In odd seeds one server is
  * hostile: it forks from old states, and writes no repair. The checks use only ancestry and the list of users' own events.
  */
+@ParameterizedClass
+@EnumSource(RoomVersion.class)
 class RevocationRepairPropertyTest extends ThreeServerRoom {
     private static final int STEP_COUNT = 80;
     private static final long[] LEVELS = {0, 10, 50, 50, 75, 100};
@@ -48,6 +53,10 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         MEMBERSHIP,
         NO_SEAL,
         LEVEL
+    }
+
+    RevocationRepairPropertyTest(RoomVersion version) {
+        super(version);
     }
 
     static IntStream listSeeds() {

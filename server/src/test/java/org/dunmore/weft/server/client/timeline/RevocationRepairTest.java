@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.store.MemoryStore;
@@ -14,6 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server writes its user's ban, kick, demotion or seal again if a merge drops it. */
 class RevocationRepairTest extends ThreeServerRoom {
+    RevocationRepairTest() {
+        super(RoomVersion.MATRIX_12);
+    }
+
     @Test
     void repeatsAKickThatAProfileChangeOverrode() {
         creator.setMembership(room, member, "leave");

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -10,6 +11,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A repair of a revocation that was lifted on another side does not cancel the reinstated user's moderation. */
 class SupersededRepairTest extends ThreeServerRoom {
     private final EventId spamId = sendSpam();
+
+    SupersededRepairTest() {
+        super(RoomVersion.MATRIX_12);
+    }
 
     @Test
     void keepsTheBanAndRedactionOfAReinstatedModerator() {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
@@ -84,8 +85,12 @@ record TestUser(TestServer server, String id) {
 
     /** Creates a public room, and joins it and {@code members}, whose servers then all hold it. */
     RoomId createRoom(TestUser... members) {
+        return createRoom(RoomVersion.WEFT_1, members);
+    }
+
+    RoomId createRoom(RoomVersion version, TestUser... members) {
         RoomId roomId = server.rooms
-                .createRoom(id, TestServer.toJson("{'room_version':'12'}"))
+                .createRoom(id, TestServer.toJson("{'room_version':'" + version.getIdentifier() + "'}"))
                 .getId();
         joinRoom(roomId);
         setState(roomId, EventTypes.POWER_LEVELS, "", "{}");

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -30,9 +31,10 @@ abstract class ThreeServerRoom {
     final TestUser moderator = east.getUser("moderator");
     final TestUser member = east.getUser("member");
     final TestUser bystander = north.getUser("bystander");
-    final RoomId room = creator.createRoom(westAdmin, eastAdmin, northAdmin, moderator, member, bystander);
+    final RoomId room;
 
-    ThreeServerRoom() {
+    ThreeServerRoom(RoomVersion version) {
+        room = creator.createRoom(version, westAdmin, eastAdmin, northAdmin, moderator, member, bystander);
         setLevel(creator, westAdmin, 90);
         setLevel(creator, eastAdmin, 75);
         setLevel(creator, northAdmin, 100);

@@ -12,7 +12,7 @@ abstract class TwoServerRoom {
     final TestUser alice = west.getUser("alice");
     final TestUser bob = east.getUser("bob");
     final TestUser carol = east.getUser("carol");
-    final RoomId room = creator.createRoom(alice, bob, carol);
+    RoomId room = creator.createRoom(alice, bob, carol);
 
     /** Exchanges all events, and sets both clocks to the later one. */
     void healServers() {

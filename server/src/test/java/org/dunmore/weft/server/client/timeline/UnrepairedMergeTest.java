@@ -3,102 +3,64 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The wrong results of the causal replay that remain after all repairs (docs/resolution.md). */
-class UnrepairedMergeTest extends ThreeServerRoom {
-    private static final String TOPIC = "m.room.topic";
-
-    private final TestUser invitee = north.getUser("invitee");
+/** The wrong results of room version 12 that remain after all repairs (docs/resolution.md). */
+@SuppressWarnings("JUnitMethodInvoked") // Each override only marks an inherited test as expected to fail.
+class UnrepairedMergeTest extends RevocationMerges {
+    UnrepairedMergeTest() {
+        super(RoomVersion.MATRIX_12);
+    }
 
     @Test
+    @Override
     @ExpectedToFail("the repeated kick follows the changes that the first one should have canceled")
     void kickCancelsTheChangesOfAUserWhoChangesTheirProfile() {
-        creator.setMembership(room, moderator, "leave");
-        moderator.joinRoom(room);
-        moderator.setState(room, TOPIC, "", "{}");
-        settleServers();
-
-        assertThat(getState().get(TOPIC, "")).isNull();
+        super.kickCancelsTheChangesOfAUserWhoChangesTheirProfile();
     }
 
     @Test
+    @Override
     @ExpectedToFail("the repeated ban follows the bans that the first one should have canceled")
     void banThatAKickLiftedCancelsTheBansOfItsTarget() {
-        creator.setMembership(room, moderator, "ban");
-        eastAdmin.setMembership(room, moderator, "leave");
-        moderator.joinRoom(room);
-        moderator.setMembership(room, member, "ban");
-        settleServers();
-
-        assertThat(getMembership(member)).isEqualTo(Membership.JOIN);
+        super.banThatAKickLiftedCancelsTheBansOfItsTarget();
     }
 
     @Test
+    @Override
     @ExpectedToFail("the replay decides the join rule before the invite and the join that it needs")
     void banCancelsAJoinRuleThatDependsOnItsTargetsInvite() {
-        creator.setMembership(room, moderator, "leave");
-        makeRoomPrivate();
-        creator.setMembership(room, member, "ban");
-        member.setMembership(room, moderator, "invite");
-        moderator.joinRoom(room);
-        moderator.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'public'}");
-        settleServers();
-
-        assertThat(getState().getJoinRule()).isEqualTo("invite");
+        super.banCancelsAJoinRuleThatDependsOnItsTargetsInvite();
     }
 
     @Test
+    @Override
     @ExpectedToFail("a higher user's join rule pulls the levels that it cites ahead of the ban")
     void banCancelsLevelsThatAHigherUsersJoinRuleCites() {
-        westAdmin.setMembership(room, moderator, "ban");
-        setLevel(moderator, member, 50);
-        north.pullFrom(east, room);
-        northAdmin.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
-        settleServers();
-
-        assertThat(getLevel(member)).isZero();
+        super.banCancelsLevelsThatAHigherUsersJoinRuleCites();
     }
 
     @Test
+    @Override
     @ExpectedToFail("only the server of a ban's sender repeats the ban")
     void banHoldsWhileItsOriginIsDown() {
-        creator.setMembership(room, member, "ban");
-        moderator.setMembership(room, member, "leave");
-        exchangeEvents();
-        east.advanceSeconds(60);
-
-        assertThat(east.getRoom(room).getCurrentState().getMembership(member.id()))
-                .isEqualTo(Membership.BAN);
+        super.banHoldsWhileItsOriginIsDown();
     }
 
     @Test
+    @Override
     @ExpectedToFail("a repair needs a sender who is still joined")
     void banHoldsAfterItsSenderHasLeft() {
-        westAdmin.setMembership(room, member, "ban");
-        westAdmin.setMembership(room, westAdmin, "leave");
-        moderator.setMembership(room, member, "leave");
-        settleServers();
-
-        assertThat(getMembership(member)).isEqualTo(Membership.BAN);
+        super.banHoldsAfterItsSenderHasLeft();
     }
 
     @Test
+    @Override
     @ExpectedToFail("a repair restores only entries of users")
     void raisedThresholdHoldsDespiteConcurrentLevels() {
-        creator.setState(
-                room,
-                EventTypes.POWER_LEVELS,
-                "",
-                readContent(west.getRoom(room), getState().get(EventTypes.POWER_LEVELS, ""))
-                        .put("redact", 60)
-                        .toString());
-        setLevel(eastAdmin, member, 10);
-        settleServers();
-
-        assertThat(getState().getPowerLevels().getRedactLevel()).isEqualTo(60);
+        super.raisedThresholdHoldsDespiteConcurrentLevels();
     }
 
     @Test
@@ -117,101 +79,30 @@ class UnrepairedMergeTest extends ThreeServerRoom {
     }
 
     @Test
+    @Override
     @ExpectedToFail("a leave that cites older power levels is replayed before its sender's concurrent invite")
     void leaveAfterARestoreKeepsTheInvitee() {
-        makeRoomPrivate();
-        TestServer restored = east.forkServer();
-        setLevel(creator, bystander, 1);
-        addInviteeAsAdministrator();
-        restored.wallMillis += 60_000;
-
-        assertInviteeSurvivesLeave(restored);
+        super.leaveAfterARestoreKeepsTheInvitee();
     }
 
     @Test
+    @Override
     @ExpectedToFail("a backdated leave is replayed before its sender's concurrent invite")
     void backdatedLeaveKeepsTheInvitee() {
-        makeRoomPrivate();
-        TestServer hostile = east.forkServer();
-        east.wallMillis += 60_000;
-        addInviteeAsAdministrator();
-
-        assertInviteeSurvivesLeave(hostile);
+        super.backdatedLeaveKeepsTheInvitee();
     }
 
     @Test
+    @Override
     @ExpectedToFail("a join rule rejects every concurrent join, whatever the level of its user")
     void backdatedJoinRuleKeepsALaterAdministrator() {
-        TestServer hostile = east.forkServer();
-        invitee.joinRoom(room);
-        exchangeEvents();
-        setLevel(creator, invitee, 100);
-        hostile.getUser("moderator").setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
-        west.pullFrom(hostile, room);
-        settleServers();
-
-        assertThat(getMembership(invitee)).isEqualTo(Membership.JOIN);
+        super.backdatedJoinRuleKeepsALaterAdministrator();
     }
 
     @Test
-    @ExpectedToFail("a backdated invite is replayed before its sender's leave, and then permits a join")
-    void departedUserAdmitsNobodyOnAFork() {
-        makeRoomPrivate();
-        TestServer hostile = east.forkServer();
-        member.setMembership(room, member, "leave");
-        exchangeEvents();
-        creator.sendText(room, "after the leave");
-        hostile.wallMillis -= 60_000;
-        TestUser accomplice = hostile.getUser("accomplice");
-        hostile.getUser("member").setMembership(room, accomplice, "invite");
-        accomplice.joinRoom(room);
-        west.pullFrom(hostile, room);
-        settleServers();
-
-        assertThat(getMembership(accomplice)).isNotEqualTo(Membership.JOIN);
-    }
-
-    @Test
+    @Override
     @ExpectedToFail("a repair copies all of the current power levels, and only grants to users are withdrawn")
     void banCancelsAThresholdThatARepairCopied() {
-        setLevel(creator, northAdmin, 75);
-        exchangeEvents();
-        setLevel(eastAdmin, moderator, 0);
-        north.wallMillis += 60_000;
-        northAdmin.setState(
-                room,
-                EventTypes.POWER_LEVELS,
-                "",
-                readContent(west.getRoom(room), getState().get(EventTypes.POWER_LEVELS, ""))
-                        .put("redact", 0)
-                        .toString());
-        creator.setMembership(room, northAdmin, "ban");
-        east.pullFrom(north, room);
-        east.runTasks();
-        settleServers();
-
-        assertThat(getState().getPowerLevels().getRedactLevel()).isEqualTo(50);
-    }
-
-    private void makeRoomPrivate() {
-        creator.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
-        exchangeEvents();
-    }
-
-    private void addInviteeAsAdministrator() {
-        exchangeEvents();
-        member.setMembership(room, invitee, "invite");
-        exchangeEvents();
-        invitee.joinRoom(room);
-        exchangeEvents();
-        setLevel(creator, invitee, 100);
-    }
-
-    private void assertInviteeSurvivesLeave(TestServer fork) {
-        fork.getUser("member").setMembership(room, member, "leave");
-        west.pullFrom(fork, room);
-        settleServers();
-
-        assertThat(getMembership(invitee)).isEqualTo(Membership.JOIN);
+        super.banCancelsAThresholdThatARepairCopied();
     }
 }

@@ -1,0 +1,34 @@
+package org.dunmore.weft.core.auth;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The {@code room_version} of a room's root, which selects the state resolution (docs/resolution.md). */
+public enum RoomVersion {
+    /** The legacy or the causal replay, by event format. */
+    MATRIX_12("12"),
+    /** The ranked replay. The authorization rules are those of {@link #MATRIX_12}. */
+    WEFT_1("org.dunmore.weft.1");
+
+    private final String identifier;
+
+    RoomVersion(String identifier) {
+        this.identifier = identifier;
+    }
+
+    public static @Nullable RoomVersion findVersion(String identifier) {
+        return Arrays.stream(values())
+                .filter(version -> version.identifier.equals(identifier))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public static List<String> listIdentifiers() {
+        return Arrays.stream(values()).map(RoomVersion::getIdentifier).toList();
+    }
+
+    public String getIdentifier() {
+        return identifier;
+    }
+}

@@ -1,0 +1,174 @@
+package org.dunmore.weft.core.state;
+
+import java.util.List;
+import org.dunmore.weft.core.auth.LevelChange;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+
+/**
+ * The table of the rights that events restrict and use (docs/resolution.md). A restriction conflicts with a use of the same
+ * subject and name if its value is less. Values that compare the other way are complemented.
+ */
+final class Restrictions {
+    enum Subject {
+        /** By user: being in the room. */
+        MEMBERSHIP,
+        /** By user, or with the empty name for the users without an entry: the sender's level. */
+        SENDER_LEVEL,
+        /** By user or server, or with the empty name for the users without an entry: the target's level. */
+        TARGET_LEVEL,
+        /** By property of the power levels. */
+        PROPERTY,
+        /** By event type: the required level. */
+        EVENT_TYPE
+    }
+
+    interface Visitor {
+        void visit(Subject subject, String name, long value);
+    }
+
+    private Restrictions() {}
+
+    /** Returns whether {@code event} is a ban, or another user's leave that replaces no ban. */
+    static boolean isRemoval(StateEvent event) {
+        return event.change.isPowerEvent()
+                && (event.getMembership() == Membership.BAN
+                        || (event.getMembership() == Membership.LEAVE && !replacesBan(event)));
+    }
+
+    static boolean isRestricting(StateEvent event) {
+        StateChange.Kind kind = event.change.kind();
+        return kind == StateChange.Kind.POWER_LEVELS || kind == StateChange.Kind.JOIN_RULES || isRemoval(event);
+    }
+
+    /** Returns whether {@code change} of {@code event} lowers the level of another user than the sender, or the default. */
+    static boolean isDemotion(StateEvent event, LevelChange change) {
+        return change.scope() == LevelChange.Scope.USER
+                && change.newLevel() < change.oldLevel()
+                && !change.name().equals(event.getSender());
+    }
+
+    /** Returns no changes unless {@code event} sets the power levels. */
+    static List<LevelChange> listLevelChanges(StateEvent event, WorkCounter work) {
+        if (event.change.kind() != StateChange.Kind.POWER_LEVELS) {
+            return List.of();
+        }
+        List<LevelChange> changes = event.change.powerLevels().listChanges();
+        work.addOperations(event.change.powerLevels().getTable().getBytes().length + 100L * (changes.size() + 2), 1);
+        return changes;
+    }
+
+    static void visitRestrictions(StateEvent event, WorkCounter work, Visitor visitor) {
+        if (isRemoval(event)) {
+            visitor.visit(Subject.MEMBERSHIP, event.getStateKey(), 0);
+        }
+        for (LevelChange change : listLevelChanges(event, work)) {
+            if (isDemotion(event, change)) {
+                visitor.visit(Subject.SENDER_LEVEL, change.name(), change.newLevel());
+            } else if (change.newLevel() > change.oldLevel()) {
+                visitIncrease(change, visitor);
+            }
+        }
+    }
+
+    private static void visitIncrease(LevelChange change, Visitor visitor) {
+        switch (change.scope()) {
+            case PROPERTY -> visitor.visit(Subject.PROPERTY, change.name(), ~change.newLevel());
+            case EVENT_TYPE -> visitor.visit(Subject.EVENT_TYPE, change.name(), ~change.newLevel());
+            case USER -> {
+                visitor.visit(Subject.TARGET_LEVEL, change.name(), ~(change.newLevel() + 1));
+                if (!change.name().isEmpty()) {
+                    visitor.visit(
+                            Subject.TARGET_LEVEL, Identifiers.getServerName(change.name()), ~(change.newLevel() + 1));
+                }
+            }
+        }
+    }
+
+    static void visitMembershipUses(StateEvent event, Visitor visitor) {
+        visitor.visit(Subject.MEMBERSHIP, event.getSender(), 1);
+        if (event.getMembership() == Membership.INVITE) {
+            visitor.visit(Subject.MEMBERSHIP, event.getStateKey(), 1);
+        }
+    }
+
+    /** Visits the use of {@code level} by the sender of {@code event}. */
+    static void visitSenderUses(StateEvent event, long level, Visitor visitor) {
+        visitUser(Subject.SENDER_LEVEL, event.getSender(), event.levelsBefore, level, visitor);
+    }
+
+    /** Visits the thresholds that {@code event} must reach with {@code rank}, and the targets that it must exceed. */
+    static void visitRankUses(StateEvent event, long rank, Visitor visitor) {
+        StateChange change = event.change;
+        PowerLevels levels = event.levelsBefore;
+        if (isOwnMembership(event)) {
+            return;
+        }
+        if (event.getMembership() == Membership.INVITE || event.getType().equals(EventTypes.THIRD_PARTY_INVITE)) {
+            visitor.visit(Subject.PROPERTY, LevelChange.INVITE, ~rank);
+        } else if (change.kind() == StateChange.Kind.SERVER_SEAL) {
+            visitor.visit(Subject.PROPERTY, LevelChange.BAN, ~rank);
+            visitor.visit(Subject.TARGET_LEVEL, "", ~rank);
+            visitor.visit(
+                    Subject.TARGET_LEVEL,
+                    event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()),
+                    ~rank);
+        } else if (change.kind() == StateChange.Kind.MEMBER || change.isSeal()) {
+            if (event.getMembership() == Membership.LEAVE) {
+                visitor.visit(Subject.PROPERTY, LevelChange.KICK, ~rank);
+            }
+            if (event.getMembership() != Membership.LEAVE || replacesBan(event)) {
+                visitor.visit(Subject.PROPERTY, LevelChange.BAN, ~rank);
+            }
+            visitUser(Subject.TARGET_LEVEL, change.target().stateKey(), levels, ~rank, visitor);
+        } else {
+            visitor.visit(Subject.EVENT_TYPE, event.getType(), ~rank);
+            if (!levels.listsEventType(event.getType())) {
+                visitor.visit(Subject.PROPERTY, LevelChange.STATE_DEFAULT, ~rank);
+            }
+        }
+    }
+
+    /** Returns the level that the sender of {@code event} needs under the power levels before it. */
+    static long computeNeed(StateEvent event) {
+        PowerLevels levels = event.levelsBefore;
+        return switch (event.change.kind()) {
+            case POWER_LEVELS, SERVER_SEAL -> event.getSenderLevel();
+            case MEMBER, USER_SEAL -> computeMemberNeed(event, levels);
+            case JOIN_RULES, OTHER -> levels.getRequiredLevel(event.getType(), true);
+            default -> Long.MIN_VALUE;
+        };
+    }
+
+    private static long computeMemberNeed(StateEvent event, PowerLevels levels) {
+        if (isOwnMembership(event)) {
+            return Long.MIN_VALUE;
+        }
+        if (event.getMembership() == Membership.INVITE) {
+            return levels.getInviteLevel();
+        }
+        long threshold = event.getMembership() != Membership.LEAVE
+                ? levels.getBanLevel()
+                : Math.max(levels.getKickLevel(), replacesBan(event) ? levels.getBanLevel() : Long.MIN_VALUE);
+        return Math.max(threshold, levels.getUserLevel(event.change.target()) + 1);
+    }
+
+    static boolean isOwnMembership(StateEvent event) {
+        return event.getMembership() != Membership.NONE
+                && event.change.sender().index() == event.change.target().index();
+    }
+
+    private static boolean replacesBan(StateEvent event) {
+        return StateEvent.getMembershipOrNone(event.replaced) == Membership.BAN;
+    }
+
+    private static void visitUser(Subject subject, String userId, PowerLevels levels, long value, Visitor visitor) {
+        visitor.visit(subject, userId, value);
+        if (!levels.listsUser(userId)) {
+            visitor.visit(subject, "", value);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package org.dunmore.weft.core.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the ranked replay with the checker's, which was written from docs/resolution.md alone. */
+class CheckerAgreementTest {
+    private static final int GRAPH_COUNT = 200;
+
+    @Test
+    void agreesOnRandomGraphs(@TempDir Path directory) throws IOException, InterruptedException {
+        Path graphs = Files.write(
+                directory.resolve("graphs.jsonl"),
+                IntStream.range(0, GRAPH_COUNT)
+                        .mapToObj(seed -> RandomGraphExport.exportGraph(seed).toString())
+                        .toList());
+        Process checker = startChecker(graphs);
+
+        assertThat(new String(checker.getInputStream().readAllBytes(), UTF_8))
+                .isEqualTo("0 of %d graphs differ\n", GRAPH_COUNT);
+        assertThat(checker.waitFor()).isZero();
+    }
+
+    private static Process startChecker(Path graphs) {
+        try {
+            return new ProcessBuilder("node", "../checker/test/compare-graphs.js")
+                    .redirectInput(graphs.toFile())
+                    .redirectErrorStream(true)
+                    .start();
+        } catch (IOException e) {
+            return abort("skipped: needs Node.js: " + e.getMessage());
+        }
+    }
+}

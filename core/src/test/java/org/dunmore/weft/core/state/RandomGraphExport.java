@@ -1,0 +1,46 @@
+package org.dunmore.weft.core.state;
+
+import java.util.List;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.codec.Json;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Prints a {@link RandomHistory} of a ranked room for each seed from the first argument to below the second, one JSON line
+ * each, for a comparison with the checker. An event names other events by their positions in {@code events}.
+ */
+public final class RandomGraphExport {
+    private RandomGraphExport() {}
+
+    public static void main(String[] arguments) {
+        for (int seed = Integer.parseInt(arguments[0]); seed < Integer.parseInt(arguments[1]); seed++) {
+            System.out.println(exportGraph(seed));
+        }
+    }
+
+    static ObjectNode exportGraph(int seed) {
+        RandomHistory generator = new RandomHistory(RoomVersion.WEFT_1, seed);
+        List<ReferenceEvent> history = generator.history;
+        ObjectNode graph = Json.MAPPER.createObjectNode().put("seed", seed);
+        ArrayNode events = graph.putArray("events");
+        for (ReferenceEvent event : history) {
+            ObjectNode line = events.addObject()
+                    .put("id", event.event.id().toString())
+                    .put("format", event.event.format())
+                    .put("timestamp", event.event.timestamp())
+                    .put("sender", event.sender)
+                    .put("type", event.type)
+                    .put("state_key", event.stateKey)
+                    .put("accepted", event.isAuthorized)
+                    .set("content", event.content);
+            event.parents.stream().mapToInt(history::indexOf).forEach(line.putArray("cited")::add);
+            event.stateBefore.values().stream()
+                    .mapToInt(history::indexOf)
+                    .sorted()
+                    .forEach(line.putArray("state_before")::add);
+            generator.streamCanceledPositions(event).forEach(line.putArray("canceled_before")::add);
+        }
+        return graph;
+    }
+}
