@@ -3,6 +3,8 @@ import { isObject } from "./content.js";
 import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, SEAL, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName, isServerName, isUserId } from "./identifiers.js";
 
+export const RANKED_VERSION = "org.dunmore.weft.1";
+
 /** @typedef {import("./content.js").Content} Content */
 /** @typedef {(type: string, stateKey: string) => Content | undefined} StateLookup */
 /**
@@ -17,7 +19,7 @@ import { getServerName, isServerName, isUserId } from "./identifiers.js";
 const LEVEL_PROPERTIES = ["users_default", "events_default", "state_default", "ban", "redact", "kick", "invite"];
 
 /** @param {Content | undefined} levels @param {string} name @returns {number | undefined} */
-function getEntry(levels, name) {
+export function getEntry(levels, name) {
   return levels !== undefined && Object.hasOwn(levels, name) ? levels[name] : undefined;
 }
 
@@ -39,7 +41,7 @@ function listAlteredEntries(before, after, names = Object.keys({ ...before, ...a
 
 /** Rules 1.2 to 1.4. @param {Content} content */
 export function authorizeRoot({ room_version: version = "12", additional_creators: creators = [] }) {
-  return version === "12" && Array.isArray(creators) && creators.every(isUserId);
+  return ["12", RANKED_VERSION].includes(version) && Array.isArray(creators) && creators.every(isUserId);
 }
 
 /** The rules for the events after an accepted root. */
@@ -50,6 +52,7 @@ export class AuthorizationRules {
   /** @param {string} rootSender @param {Content} rootContent */
   constructor(rootSender, rootContent) {
     this.rootSender = rootSender;
+    this.isRanked = rootContent.room_version === RANKED_VERSION;
     this.isFederated = rootContent["m.federate"] !== false;
     /** @type {Set<string>} */
     this.creators = new Set([rootSender, ...(rootContent.additional_creators ?? [])]);

@@ -5,6 +5,7 @@ import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";
 import { MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { formatId, getServerName } from "./identifiers.js";
 import { findIgnoredEvent } from "./moderation.js";
+import { hasBit } from "./persistent-array.js";
 import { findRepairedId } from "./repair-marker.js";
 import { listPromotionChain } from "./revocations.js";
 import { hasEmptyKey } from "./state.js";
@@ -27,6 +28,9 @@ const MAX_UNDELAYED_REPAIRS = 8;
 
 /** @param {StateEvent | undefined} event */
 const isJoinOrInvite = (event) => ["join", "invite"].includes(event?.content.membership);
+
+/** The ranked replay keeps a ban or a kick unless it cancels it. @param {Room} room @param {StateEvent} event */
+const isKeptByReplay = (room, event) => room.stateGraph.rules?.isRanked === true && event.type === MEMBER;
 
 /** @param {Room} room @param {StateEvent} revocation @returns {Restriction[]} */
 function listRestrictions(room, revocation) {
@@ -192,7 +196,11 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
   if (current?.hasInLineage(revocation)) return;
   for (const restriction of listRestrictions(room, revocation)) {
     const { getValue } = restriction;
-    if (getValue(current) <= getValue(revocation) || !isRepeatable(replica, restriction)) continue;
+    if (getValue(current) <= getValue(revocation)) continue;
+    const isLive =
+      isKeptByReplay(room, revocation) &&
+      !hasBit(room.stateGraph.getState(replica.frontier).canceled, revocation.ordinal);
+    if (!isLive && !isRepeatable(replica, restriction)) continue;
     const { demotedUser } = restriction;
     const isRemoval = demotedUser !== undefined && revocation.content.users?.[demotedUser] === undefined;
     if (isRemoval && getValue(current) <= (current?.content.users_default ?? 0)) continue;

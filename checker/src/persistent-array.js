@@ -57,30 +57,61 @@ export function hasBit(set, index) {
   return ((getValue(set, index >> 4) >> (index & 15)) & 1) === 1;
 }
 
-/** @param {PersistentArray} set @param {number[]} indexes */
-export function addBits(set, indexes) {
+/** @param {PersistentArray} set @param {number[]} indexes @param {(word: number, mask: number) => number} updateWord */
+function updateBits(set, indexes, updateWord) {
   const changes = new Map();
   for (const index of indexes) {
-    changes.set(index >> 4, (changes.get(index >> 4) ?? getValue(set, index >> 4)) | (1 << (index & 15)));
+    changes.set(index >> 4, updateWord(changes.get(index >> 4) ?? getValue(set, index >> 4), 1 << (index & 15)));
   }
   return setValues(set, changes);
 }
 
+/** @param {PersistentArray} set @param {number[]} indexes */
+export function addBits(set, indexes) {
+  return updateBits(set, indexes, (word, mask) => word | mask);
+}
+
+/** @param {PersistentArray} set @param {number[]} indexes */
+export function removeBits(set, indexes) {
+  const members = indexes.filter((index) => hasBit(set, index));
+  return updateBits(set, members, (word, mask) => word & ~mask);
+}
+
+/** Returns the indexes of `set` that `excluded` lacks, in ascending order. @param {PersistentArray} set @param {PersistentArray} [excluded] */
+export function listBits(set, excluded) {
+  /** @type {number[]} */
+  const indexes = [];
+  visitDifferences(set, excluded, (wordIndex, word, excludedWord) => {
+    for (let bit = 0; bit < 16; bit++) if (word & ~excludedWord & (1 << bit)) indexes.push((wordIndex << 4) + bit);
+  });
+  return indexes;
+}
+
 /**
- * Returns the union of two sets, reusing each subtree that already equals the union.
- * @param {any} first @param {any} second @returns {any}
+ * Combines two sets word by word, reusing each subtree that already equals the result.
+ * @param {any} first @param {any} second @param {boolean} isUnion @returns {any}
  */
-export function uniteBits(first, second) {
-  if (first === second || second === undefined) return first;
-  if (first === undefined) return second;
-  if (typeof first === "number") return first | second;
-  const union = [];
+function combineBits(first, second, isUnion) {
+  if (first === second) return first;
+  if (first === undefined || second === undefined) return isUnion ? (first ?? second) : undefined;
+  if (typeof first === "number") return isUnion ? first | second : first & second;
+  const result = [];
   let equalsFirst = true;
   let equalsSecond = true;
   for (let slot = 0; slot < first.length || slot < second.length; slot++) {
-    union.push(uniteBits(first[slot], second[slot]));
-    equalsFirst &&= union[slot] === first[slot];
-    equalsSecond &&= union[slot] === second[slot];
+    result.push(combineBits(first[slot], second[slot], isUnion));
+    equalsFirst &&= result[slot] === first[slot];
+    equalsSecond &&= result[slot] === second[slot];
   }
-  return equalsFirst ? first : equalsSecond ? second : union;
+  return equalsFirst ? first : equalsSecond ? second : result;
+}
+
+/** @param {PersistentArray} first @param {PersistentArray} second @returns {PersistentArray} */
+export function uniteBits(first, second) {
+  return combineBits(first, second, true);
+}
+
+/** @param {PersistentArray} first @param {PersistentArray} second @returns {PersistentArray} */
+export function intersectBits(first, second) {
+  return combineBits(first, second, false);
 }

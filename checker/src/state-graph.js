@@ -3,6 +3,8 @@ import { AuthorizationRules, authorizeRoot } from "./authorization.js";
 import { CausalReplay } from "./causal-replay.js";
 import { parseValidContent } from "./content.js";
 import { addBits, hasBit, uniteBits } from "./persistent-array.js";
+import { RankedReplay } from "./ranked-replay.js";
+import { Restrictions } from "./restrictions.js";
 import { EMPTY_STATE, StateEventTable } from "./state.js";
 import { resolveStates } from "./state-resolution.js";
 
@@ -36,6 +38,8 @@ export class StateGraph {
   rules;
   resolutionCount = 0;
   #frontierCount = 0;
+  /** @type {Restrictions | undefined} */
+  #restrictions;
   /** @type {Map<string, Frontier>} */
   #frontiersByOrdinals = new Map();
   /** @type {Map<string, Frontier>} */
@@ -97,7 +101,11 @@ export class StateGraph {
   /** @param {Frontier} frontier */
   getState(frontier) {
     const rules = /** @type {AuthorizationRules} */ (this.rules);
-    if (frontier.state === undefined && requiresFullReplay(frontier)) {
+    if (frontier.state === undefined && rules.isRanked) {
+      this.#restrictions ??= new Restrictions(rules);
+      frontier.state = new RankedReplay(this.table, this.#restrictions, frontier.events).resolveState();
+      this.resolutionCount++;
+    } else if (frontier.state === undefined && requiresFullReplay(frontier)) {
       const [root, ...history] = this.listHistory(frontier);
       const resolved = new CausalReplay(this.table, rules, history, () => undefined).replayEvents();
       const changes = new Map([...resolved].map(([keyIndex, event]) => [keyIndex, event.ordinal]));
@@ -145,7 +153,8 @@ export class StateGraph {
     const event = this.table.addEvent({ ...candidate, stateKey }, this.getState(frontier));
     const ordinals = frontier.events.map((ancestor) => ancestor.ordinal);
     event.ancestors = addBits(frontier.ancestors, ordinals);
-    event.isLegacy = format === 1 && frontier.isLegacy;
+    event.parents = frontier.events;
+    event.isLegacy = format === 1 && frontier.isLegacy && !this.rules.isRanked;
     return this.#internFrontier([event], event.ancestors, event.isLegacy);
   }
 }

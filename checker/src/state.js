@@ -9,6 +9,7 @@ import { getValue, hasBit, setValues, visitDifferences } from "./persistent-arra
  * @property {PersistentArray} entries For each key index, the ordinal of its event, or 0.
  * @property {PersistentArray} referenceCounts For each ordinal: 1 if the state holds the event, plus the number of
  *   events of the state's auth chain that have it as an auth event. Non-zero exactly for the auth chain.
+ * @property {PersistentArray} [canceled] The ordinals of the events that the ranked replay has canceled.
  */
 
 /** @type {State} */
@@ -25,6 +26,8 @@ export class StateEvent {
   stateAfter = EMPTY_STATE;
   /** The ordinals of the proper ancestors. @type {PersistentArray} */
   ancestors;
+  /** The frontier before this event. @type {StateEvent[]} */
+  parents = [];
   /** Whether this event and all its ancestors have format 1. */
   isLegacy = false;
 
@@ -162,6 +165,10 @@ export class StateEventTable {
     const replacedOrdinals = [...changes.keys()].map((keyIndex) => getValue(state.entries, keyIndex));
     adjustCounts([...changes.values()], 1);
     adjustCounts(replacedOrdinals, -1);
-    return { entries: setValues(state.entries, changes), referenceCounts: setValues(state.referenceCounts, counts) };
+    return {
+      ...state,
+      entries: setValues(state.entries, changes),
+      referenceCounts: setValues(state.referenceCounts, counts),
+    };
   }
 }

@@ -1,4 +1,4 @@
-// Usage: node test/benchmark.js EVENT_COUNT STATE_CHANGE_PERCENT FORK_COUNT
+// Usage: node test/benchmark.js EVENT_COUNT STATE_CHANGE_PERCENT FORK_COUNT [ROOM_VERSION]
 // Times `check` on a generated export: 150 servers, 6,000 members, a split, a gradual heal, then forks with state.
 // Every event is signed. The export has no client records, and its verdicts are not computed, so only the
 // `verdict` check may fail.
@@ -15,7 +15,7 @@ const users = Array.from({ length: MEMBER_COUNT }, (_, index) => getUser(index))
 const moderatorLevels = Object.fromEntries(users.slice(1, MODERATOR_COUNT).map((user) => [user, 50]));
 const builder = new RoomBuilder(SERVER_COUNT);
 const sides = [0, 1].map(() => []);
-const setup = builder.addSetup(users[0], moderatorLevels, users.slice(1));
+const setup = builder.addSetup(users[0], moderatorLevels, users.slice(1), process.argv[5]);
 
 /** Users and servers with an even index are on side 0. */
 function addTraffic(side, extraCites = []) {

@@ -121,8 +121,8 @@ export class RoomBuilder {
   }
 
   /** Creates a public room. */
-  addSetup(creator, users, members) {
-    this.addState(creator, "m.room.create", "", { room_version: "12" });
+  addSetup(creator, users, members, roomVersion = "12") {
+    this.addState(creator, "m.room.create", "", { room_version: roomVersion });
     this.addMember(creator, creator, "join");
     this.addState(creator, "m.room.power_levels", "", { users });
     this.addState(creator, "m.room.join_rules", "", { join_rule: "public" });

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { RANKED_VERSION } from "../src/authorization.js";
 import { checkRun } from "../src/check-run.js";
 import { createEmptyRecord, RoomBuilder, withRunDirectory } from "./fixture.js";
 import { CREATOR, MEMBER, MODERATOR } from "./split-record.js";
@@ -38,9 +39,9 @@ function addRepair(builder, revocation, replaced) {
 }
 
 /** Returns the names of the failed checks that concern repairs. */
-async function checkConflict(name, addLaterEvents) {
+async function checkConflict(name, addLaterEvents, roomVersion) {
   const builder = new RoomBuilder(2);
-  const setup = builder.addSetup(CREATOR, LEVELS, [ADMINISTRATOR, MODERATOR, MEMBER]);
+  const setup = builder.addSetup(CREATOR, LEVELS, [ADMINISTRATOR, MODERATOR, MEMBER], roomVersion);
   addLaterEvents(builder, ...CONFLICTS[name](builder, { cites: [setup.at(-1)] }));
   const record = createEmptyRecord(builder);
   record.exports["0-0"] = builder.createExport();
@@ -53,6 +54,12 @@ for (const name of Object.keys(CONFLICTS)) {
   test(`revocation_lost: a ${name} is overridden and not repaired`, async () => {
     assert.deepEqual(await checkConflict(name, () => {}), ["revocation_lost"]);
     assert.deepEqual(await checkConflict(name, addRepair), []);
+  });
+}
+
+for (const name of ["kick", "ban"]) {
+  test(`the ranked replay keeps a ${name} without a repair`, async () => {
+    assert.deepEqual(await checkConflict(name, () => {}, RANKED_VERSION), []);
   });
 }
 

@@ -1,0 +1,271 @@
+// The ranked replay of docs/resolution.md, written from that text alone.
+import { appendToList } from "./collections.js";
+import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
+import { compareEvents } from "./identifiers.js";
+import { addBits, hasBit, removeBits, uniteBits, visitDifferences } from "./persistent-array.js";
+import { findRegion } from "./replay-region.js";
+import { getMembership, getStrength, isIncrease, isOwnMemberEvent, isRemoval, isRestricting } from "./restrictions.js";
+import { hasEmptyKey } from "./state.js";
+
+/** @typedef {import("./state.js").StateEvent} StateEvent */
+
+const LAST_SEPARATE_ROUND = 7;
+const MAX_HEADS = 16;
+
+/** Also orders infinite values. @param {number} first @param {number} second */
+const compareNumbers = (first, second) => Number(first > second) - Number(first < second);
+
+/** @param {StateEvent} event @param {StateEvent} other */
+function ignoresEvent(event, other) {
+  const isConcurrent = event !== other && !event.hasAncestor(other) && !other.hasAncestor(event);
+  return isConcurrent || hasBit(event.stateAfter.canceled, other.ordinal);
+}
+
+/** The distinct events that are no ancestor of another. @param {StateEvent[]} events */
+function listHeads(events) {
+  const ancestors = events.map((event) => event.ancestors).reduce(uniteBits, undefined);
+  return [...new Set(events)].filter((event) => !hasBit(ancestors, event.ordinal));
+}
+
+/** @param {StateEvent[]} events @param {(event: StateEvent) => number} getPriority */
+function selectGreatest(events, getPriority) {
+  return events
+    .toSorted(
+      (first, second) => compareNumbers(getPriority(first), getPriority(second)) || compareEvents(first, second),
+    )
+    .at(-1);
+}
+
+export class RankedReplay {
+  /** The canceled events of the region. @type {Set<StateEvent>} */
+  #canceled = new Set();
+  /** The ranks that were lowered. @type {Map<StateEvent, number>} */
+  #ranks = new Map();
+  /** @type {Set<StateEvent>} */
+  #effective = new Set();
+  /** By key index. @type {Map<number, StateEvent[]>} */
+  #regionByKey = new Map();
+
+  /**
+   * @param {import("./state.js").StateEventTable} table @param {import("./restrictions.js").Restrictions} restrictions
+   * @param {StateEvent[]} frontierEvents At least two.
+   */
+  constructor(table, restrictions, frontierEvents) {
+    this.table = table;
+    this.restrictions = restrictions;
+    this.inputs = frontierEvents.map((event) => event.stateAfter);
+    const canceled = this.inputs.map((state) => state.canceled).reduce(uniteBits);
+    this.region = findRegion(table, frontierEvents, canceled);
+    this.canceledOutside = removeBits(
+      canceled,
+      this.region.map((event) => event.ordinal),
+    );
+    for (const event of this.region) appendToList(this.#regionByKey, event.keyIndex, event);
+  }
+
+  /** @returns {import("./state.js").State} */
+  resolveState() {
+    let pending = this.region.filter(isRestricting);
+    for (let round = 1; pending.length > 0; round++) {
+      this.#runRound(pending, round > LAST_SEPARATE_ROUND);
+      pending = pending.filter((event) => !this.#canceled.has(event) && !this.#effective.has(event));
+    }
+    const keyIndexes = new Set(this.#regionByKey.keys());
+    for (const { entries } of this.inputs) {
+      visitDifferences(this.inputs[0].entries, entries, (keyIndex) => keyIndexes.add(keyIndex));
+    }
+    const changes = new Map([...keyIndexes].map((keyIndex) => [keyIndex, this.#findWinner(keyIndex)?.ordinal ?? 0]));
+    const canceledOrdinals = [...this.#canceled].map((event) => event.ordinal);
+    return {
+      ...this.table.updateState(this.inputs[0], changes),
+      canceled: addBits(this.canceledOutside, canceledOrdinals),
+    };
+  }
+
+  /** @param {StateEvent[]} pending @param {boolean} takesAll */
+  #runRound(pending, takesAll) {
+    const roundRank = pending.reduce((rank, event) => Math.max(rank, this.#getRank(event)), -Infinity);
+    /** @param {StateEvent} event */
+    const isStanding = (event) => this.#isLive(event) && (takesAll || this.#getRank(event) === roundRank);
+    const batch = pending.filter(isStanding);
+    const [canceled, ranks] = [new Set(this.#canceled), new Map(this.#ranks)];
+    this.#runSweep(batch, roundRank);
+    const others = batch.filter((event) => !isStanding(event));
+    for (const event of batch.filter(isStanding)) this.#effective.add(event);
+    if (others.length === 0) return;
+    [this.#canceled, this.#ranks] = [canceled, ranks];
+    this.#runSweep([], roundRank);
+    const survivors = others.filter(isStanding);
+    for (const event of survivors) this.#effective.add(event);
+    if (survivors.length > 0) this.#runSweep([], roundRank);
+  }
+
+  /** @param {StateEvent[]} batch @param {number} roundRank */
+  #runSweep(batch, roundRank) {
+    const { restrictions } = this;
+    const active = new Set([...this.#effective, ...batch]);
+    const listLevels = restrictions.indexLevels([...active].filter((event) => hasEmptyKey(event, POWER_LEVELS)));
+    /** @type {Map<string, StateEvent[]>} */
+    const removalsByTarget = new Map();
+    for (const event of active) if (isRemoval(event)) appendToList(removalsByTarget, event.stateKey, event);
+
+    // Steps 1 to 3 read no result of another event, so one pass serves them all.
+    for (const event of this.region.filter((other) => this.#isLive(other))) {
+      const ignoredLevels =
+        this.#getRank(event) < roundRank ? listLevels(event).filter((other) => ignoresEvent(event, other)) : [];
+      if (ignoredLevels.some((other) => restrictions.findDemotedLevel(other, event) < this.#getRank(event))) {
+        this.#lowerRank(event, restrictions.getNeed(event));
+      }
+      const userIds = getMembership(event) === "invite" ? [event.sender, event.stateKey] : [event.sender];
+      if (
+        userIds.some((userId) => removalsByTarget.get(userId)?.some((other) => ignoresEvent(event, other))) ||
+        (!isOwnMemberEvent(event) &&
+          ignoredLevels.some((other) => restrictions.forbidsEvent(other, event, this.#getRank(event))))
+      ) {
+        this.#cancelEvent(event);
+      }
+    }
+
+    const joinRulesKey = this.table.getKeyIndex(JOIN_RULES, "");
+    const joinRulesInRegion = new Set(this.#regionByKey.get(joinRulesKey));
+    const joinRuleList = this.#listLiveLineage(this.#findWinner(joinRulesKey)).filter((event) =>
+      joinRulesInRegion.has(event),
+    );
+    for (const event of this.region) {
+      if (this.#isLive(event) && !this.#passesAuthorization(event, joinRuleList, active, roundRank)) {
+        this.#cancelEvent(event);
+      }
+    }
+  }
+
+  /** Step 4 of a sweep. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
+  #passesAuthorization(event, joinRuleList, active, roundRank) {
+    const { rules } = this.restrictions;
+    const replacements = event.authEvents.map((other) =>
+      this.#canceled.has(other) ? this.#findReplacement(event, other) : other,
+    );
+    if (replacements.includes(null)) return false;
+    /** @param {string} type @param {string} stateKey */
+    const readKey = (type, stateKey) =>
+      replacements.find((other) => other?.type === type && other.stateKey === stateKey) ?? undefined;
+    /** @param {StateEvent | undefined} joinRules */
+    const isAccepted = (joinRules) =>
+      rules.authorizeEvent(event, (type, key) => (type === JOIN_RULES ? joinRules : readKey(type, key))?.content);
+
+    const levelsEvent = readKey(POWER_LEVELS, "");
+    if (levelsEvent !== event.levelsEvent)
+      this.#lowerRank(event, rules.getUserLevel(levelsEvent?.content, event.sender));
+    const memberEvent = readKey(MEMBER, event.sender);
+    const isUnchanged = replacements.every((other, index) => other === event.authEvents[index]);
+    if (!isUnchanged && !isAccepted(readKey(JOIN_RULES, ""))) return this.#getStanding(event, memberEvent) > roundRank;
+    if (!["join", "knock"].includes(getMembership(event) ?? "") || getMembership(memberEvent) === "join") return true;
+
+    const visibleRules = joinRuleList.filter((other) => !other.hasAncestor(event));
+    const activeRule = visibleRules.find((other) => active.has(other));
+    return (
+      activeRule === undefined ||
+      event.authEvents.some((other) => other.type === JOIN_RULES && other.hasInLineage(activeRule)) ||
+      isAccepted(visibleRules[0]) ||
+      isAccepted(activeRule) ||
+      this.#getStanding(event, memberEvent) >= roundRank
+    );
+  }
+
+  /** @param {StateEvent} event @param {StateEvent | undefined} memberEvent The sender's, as `event` reads it. */
+  #getStanding(event, memberEvent) {
+    if (getMembership(event) !== "join") return -Infinity;
+    let standing = memberEvent?.isPowerEvent ? -Infinity : this.#getRank(event);
+    for (const levelsEvent of this.#regionByKey.get(this.table.getKeyIndex(POWER_LEVELS, "")) ?? []) {
+      const change =
+        this.#effective.has(levelsEvent) && this.restrictions.getUserChanges(levelsEvent).get(event.sender);
+      if (
+        change &&
+        isIncrease(change) &&
+        this.table.getEvent(levelsEvent.stateAfter, event.keyIndex)?.hasInLineage(event)
+      ) {
+        standing = Math.max(standing, change.newLevel);
+      }
+    }
+    return standing;
+  }
+
+  /** Returns undefined if the key is absent, and null if the replacement is ambiguous. @param {StateEvent} event @param {StateEvent} authEvent */
+  #findReplacement(event, authEvent) {
+    const ancestors = (this.#regionByKey.get(authEvent.keyIndex) ?? []).filter(
+      (other) => event.hasAncestor(other) && this.#isLive(other),
+    );
+    const heads = listHeads([this.#findFirstLive(authEvent) ?? [], ancestors].flat());
+    if (heads.length > MAX_HEADS) return null;
+    return selectGreatest(heads, authEvent.type === MEMBER ? getStrength : (other) => this.#getRank(other));
+  }
+
+  /** @param {number} keyIndex */
+  #findWinner(keyIndex) {
+    const unconflicted = this.#findUnconflicted(keyIndex);
+    if (unconflicted) return unconflicted;
+    const candidates = [
+      ...(this.#regionByKey.get(keyIndex) ?? []),
+      ...this.inputs.map((state) => this.table.getEvent(state, keyIndex)),
+    ].flatMap((event) => this.#findFirstLive(event) ?? []);
+    const [first] = candidates;
+    if (first === undefined) return undefined;
+    const isLevels = hasEmptyKey(first, POWER_LEVELS);
+    if (!isLevels && !hasEmptyKey(first, JOIN_RULES) && first.type !== SEAL) {
+      return selectGreatest(listHeads(candidates), getStrength);
+    }
+    /** @param {StateEvent} event */
+    const countDemotion = (event) => Number(this.restrictions.hasDemotion(event));
+    return this.#listLiveLineage(...candidates)
+      .sort(
+        (left, right) =>
+          compareNumbers(this.#getRank(right), this.#getRank(left)) ||
+          countDemotion(right) - countDemotion(left) ||
+          compareEvents(right, left),
+      )
+      .reduce((present, event) =>
+        (isLevels ? event.hasInLineage(present) : event.hasAncestor(present)) ? event : present,
+      );
+  }
+
+  /** @param {number} keyIndex */
+  #findUnconflicted(keyIndex) {
+    const event = this.table.getEvent(this.inputs[0], keyIndex);
+    return this.inputs.every((state) => this.table.getEvent(state, keyIndex) === event) ? event : undefined;
+  }
+
+  /** The distinct live events of the lineages of `starts`, for one start newest first. @param {(StateEvent | undefined)[]} starts */
+  #listLiveLineage(...starts) {
+    /** @type {Set<StateEvent>} */
+    const events = new Set();
+    for (const start of starts)
+      for (let event = start; event && !events.has(event); event = event.replaced) events.add(event);
+    return [...events].filter((event) => this.#isLive(event));
+  }
+
+  /** @param {StateEvent | undefined} start */
+  #findFirstLive(start) {
+    let event = start;
+    while (event && !this.#isLive(event)) event = event.replaced;
+    return event;
+  }
+
+  /** @param {StateEvent} event */
+  #isLive(event) {
+    return !this.#canceled.has(event) && !hasBit(this.canceledOutside, event.ordinal);
+  }
+
+  /** @param {StateEvent} event */
+  #cancelEvent(event) {
+    if (!this.#effective.has(event) && this.#findUnconflicted(event.keyIndex) !== event) this.#canceled.add(event);
+  }
+
+  /** @param {StateEvent} event */
+  #getRank(event) {
+    return this.#ranks.get(event) ?? this.restrictions.getStartingRank(event);
+  }
+
+  /** @param {StateEvent} event @param {number} rank */
+  #lowerRank(event, rank) {
+    this.#ranks.set(event, Math.min(rank, this.#getRank(event)));
+  }
+}
