@@ -9,10 +9,10 @@ The order of arrival separates it from an honest invite that a later leave on a 
 
 **Cost.** An honest invite from a restored, isolated server whose user had already left is refused too, and a member must repeat it. A member that received the invite before the leave still serves it.
 
-**Open:** the server can also sign the second user's join, or a departed moderator's public join rule. It is then a visible member, and reads until a kick or ban (`UnrepairedMergeTest.departedUserAdmitsNobodyOnAFork`, expected to fail).
+**Open:** the server can also sign the second user's join, or a departed moderator's public join rule. It is then a visible member, and reads until a kick or ban (`RevocationMerges.departedUserAdmitsNobodyOnAFork`, expected to fail).
 Banning a departed user cancels the fork's changes. Two remedies without a new format were rejected, by reasoning only:
 
 - Denying a joined server by the order of arrival. Honest users who joined through a restored server would be members who silently receive nothing.
 - An automatic kick. It would act in the name of a user who never asked for it, and the history is readable before it.
 
-[revocation-replay.md](revocation-replay.md) has a rule for a new event format.
+The [ranked replay](revocation-replay.md) leaves this open too, because the same graph results from a leave on a restored server.

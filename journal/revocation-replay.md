@@ -1,66 +1,84 @@
-# Replay rules that would make revocations hold
+# The ranked replay, and why it is a room version
 
-[Repairs](../docs/resolution.md#repairs) restore a lost ban, kick, demotion or seal. The [remaining faults](../docs/resolution.md#known-faults) need other replay rules, and so a new event format.
-The rules below ran only on a prototype of `StateGraph` at d310361, which is not in this repository. None is released.
+[Repairs](../docs/resolution.md#repairs) restore a lost ban, but not what its target did meanwhile, and they need the ban's server. The [ranked replay](../docs/resolution.md#ranked-replay) removes the cause in new rooms.
 
-## Revocations first
+## Attempts
 
-The *authority* of an event is, recursively, its sender's join, the invite, unban or join rule that admitted it, and the power levels that made its sender's level sufficient.
+| Attempt | Result |
+|---|---|
+| Seven rules added to the causal replay: decide the revocations among all ancestors first | Closed the honest splits, but took 5 s for 2,000 kicks and rejoins, and scanned the whole past in each resolution. A banned user's forks still changed the state in 5% of the seeds |
+| Two more rules, by which other servers' later state events decide between an own leave and a concurrent invite | Canceled honest users' changes for lack of such an event, and needed a scan for each event |
+| A new algorithm that stores a set of canceled events with each state | Kept |
 
-1. Before phase 1, decide the revocations among all ancestors, by greatest rank. One is *effective* unless a concurrent effective one of higher priority cancels it or its authority.
-2. It is not effective if uncanceled concurrent levels of a higher rank forbid it, or those of at least its rank give its sender a lower level.
-3. Reject an event if a concurrent effective revocation removes its sender, or lowers them below what it needs.
-4. Reject an event if a concurrent effective revocation of its key is stronger: a ban, then a leave, then the rest.
-5. Otherwise accept an effective revocation without reading the partial state.
-6. When an event is rejected, also visit the concurrent effective revocations of its key.
-7. Accept a join whose authority is revoked only by ranks below its sender's level.
+A power event of the causal replay pulls its auth events forward, which is how a higher user's event shelters a banned user's. The ranked replay pulls nothing. It starts with every event live,
+applies restrictions by descending rank, and cancels forward. What it needed beyond that, and what showed it:
 
-These close the cases of honest splits. They are quadratic on a flood of kicks and rejoins (5 s for 2,000), and change none of the cases with a fork.
+- **The region.** Replaying the whole past is quadratic over a room's life. The region is closed under conflicts with canceled events, so a fork cannot separate a ban from what it cancels. Closing it also under events that merely lost their key
+  made a room with continuous concurrent edits quadratic. Winners take the inputs' lineages instead.
+- **Replacements.** A canceled auth event first fell back along its lineage. The attack test won 24 of 20,000 runs: a banned moderator's fork had displaced a live ban from that lineage.
+- **The join rule list.** A moderator's later join rule hid the creator's closing of the room until the moderator's round, in which a higher user's join is spared.
+- **Standing.** Without it a moderator removes an administrator with a backdated ban of the inviter. A removed user's rank does not count, or a kicked administrator could enter a closed room on a fork.
+- **An own leave cancels nothing.** A leave on a restored server and a departed server's backdated invite give the same graph. The honest case wins.
 
-## Witnesses
+## Why existing rooms keep version 12
 
-A leave on a restored server and a departed server's backdated invite give the same graph: an invite that is concurrent with its sender's leave. One must stay and the other must not, so no order of the two
-is right. Only other servers' events tell them apart. A *witness of E against C* is a state event that has E in its past, is concurrent with C, and whose authority no effective revocation cancels.
+An earlier release rejects a root with an unknown `room_version`, so it never stores such a room and cannot diverge. No stored verdict changes, packs stay as they are, and an event's format cannot select weaker rules.
+An event format that switches a room in place has three faults for which no remedy was found:
 
-8. An event E for another key that is concurrent with its sender's own leave L does not read L, if the highest rank of a witness of E against L exceeds that of L against E. Otherwise it is rejected, unless it is
-   an effective revocation. Only users of other servers than L's count.
-9. A join does not read a concurrent join rule if it has a witness against it, from another server than its own, whose rank exceeds that of the join rule.
+- No server knows in a split that every member has upgraded, and an older one may be joining on the other side. It would refuse all later packs. Any hostile member could cause that with one event.
+- The first ranked resolution would decide old merges again. A kick that a profile change undid months ago would cancel all that its target has done since, with the invitees.
+- Declaring the earlier results final instead lets whoever switches the room shelter changes against a concurrent ban.
 
-| Case | Expected | Today, and with rules 1 to 7 | With rules 1 to 9 |
-|---|---|---|---|
-| The inviter leaves after a restore, or backdates a leave | The invitee stays | Removed | Stays, also without a promotion |
-| A moderator backdates `join_rule: invite` | Later members stay | Removed | Those stay whose joins precede a state event of a higher user. **The others are removed** |
-| A departed server invites and joins its own user | No member | Joined | No member |
-| It invites a user of a colluding server, who joins | No member | Joined | **Joined**, unless a member of at least that user's level wrote a state event after the leave |
-
-Both gaps are for lack of a witness. A higher user's server could write a state event after each join or leave, or a message could count, which the state graph does not see. Neither was tried.
-Rule 8 also cancels an honest user's topic or pending invite that no other server's state event follows, and lets a departed moderator's backdated bans stand. The search for witnesses was a linear scan for each event.
+So the repairs stay. That of bans and kicks also serves ranked rooms: without it, 1 of 150 seeds of `RevocationRepairPropertyTest` lost a canceled ban whose sender could write it again.
 
 ## Counts
 
-Seeds that violate `RevocationProperty`, of 20,000 random splits. Each user had a server of their own.
+Seeds that violate `RevocationProperty`, of 100,000 random splits (from seed 1,000,000; the rules were developed on the first 50,000), without repairs:
 
-| Violation | Prototype with its rules off | Rules 1 to 7 | Rules 1 to 9 |
+| Violation | Version 12 | Ranked |
+|---|---|---|
+| Lost ban; kick | 3,467; 17,152 | 2; 3 |
+| A change of the target stays; a dependent one | 19,086; 637 | 8; 5 |
+| Lost demotion; seal, which servers repair | 7,095; 2,188 | 4,374; 1,712 |
+
+Ten of the 16 ranked seeds in the first two rows were read. In five the revocation needed a level or join that was rightly canceled. In two the change depended on a kick that was canceled for another cause.
+In three the target acted at a level of at least the revocation's, by a promotion that lost its key or before lowering their own level.
+
+| Attack with random parents and timestamps | Runs | Version 12 | Ranked |
 |---|---|---|---|
-| Any | 5,927 | 833 | 833 |
-| Lost ban; kick | 737; 3,576 | 0; 0 | 0; 0 |
-| Lost demotion; seal | 1,444; 500 | 489; 355 | 486; 357 |
-| A change of the target stays; a dependent one | 3,930; 124 | 1; 1 | 1; 1 |
+| A removed moderator changes the state (`CausalResolutionTest`) | 200,000 | 0 | 0 |
+| After a split, a banned user's 12 forks change any key | 50,000 | 5,939 | 16 |
+| A user's 12 forks remove a higher user; an equal one | 50,000 | 737; 575 | 118; 249 |
 
-So a new format would still need the repairs of demotions, because a key holds one event. It would need those of seals too, unless a seal in force beat a concurrent lift of any rank.
+The 16 were not read. In earlier such seeds a fork made the replay decide an old conflict again, and no event of the banned user stayed. The higher users are mostly those who had been kicked and had joined again.
+
+The checker's implementation was written from the document alone. It agreed on 10,800 random graphs at the first run.
 
 ## The property's exemptions
 
-The prototype's own property reported 12 failures in 100,000 splits. It exempted a demotion that lost to another demotion or to a higher user's levels, and a seal with a concurrent seal event of at least its rank, and its
-seals had no content. Those are lost revocations, so `RevocationProperty` counts them. Four exemptions remain, each for a revocation that may itself be canceled. They cover 16% of the revocations, and a test keeps that below 20%.
+They cover under a fifth of the revocations, which a test requires. Each is for a revocation that may itself be canceled: its sender's authority is revoked, a higher user's levels forbid it, or concurrent levels give its sender less.
+A dependent change of a user above the revocation's rank may stay. Three were added with the ranked replay. Without them it had 330 lost bans, 154 lost kicks and 192 kept changes in 50,000 splits.
 
-| Exemption | Revocations, of 74,336 | Of those, with a violation today |
-|---|---|---|
-| Its sender's authority is revoked concurrently | 8,557 | 4,639 |
-| A higher user's concurrent levels forbid it | 2,514 | 1,155 |
-| Concurrent levels of at least its rank give its sender a lower level | 645 | 215 |
-| It needs levels whose sender is revoked | 36 | 13 |
+- The sender had joined while a higher user closed the room. The join is canceled, and so is the ban.
+- The target acts at the level that they had before lowering it themselves, which the guarantee has always excluded.
+- A ban does not count as lost if an unban follows it and a concurrent kick then wins the key.
 
-The third is wider than the documented guarantee: it includes levels that merely lack the sender's promotion. A dependent change of a user above the revocation's rank may also stay, or a moderator could remove an administrator by banning their inviter.
+## Cost
 
-`CausalResolutionTest.ignoresEveryBackdatedChangeOfRemovedModerator` runs 10,000 seeds, because the prototype first failed it at seed 4,096.
+CPU ms with the C1 compiler on a shared 32-core machine at load 20. `StateBenchmark`, three runs:
+
+| Case | Ingest, version 12 | Ranked | Resolve the sides, version 12 | Ranked |
+|---|---|---|---|---|
+| `5,16,1` | 1,092–1,361 | 1,075–1,630 | 80–139 | 317–449 |
+| `15,1000,50` | 8,340–15,000 | 16,732–16,882 | 187–349 | 658–1,023 |
+
+One resolution of the histories of `RankedReplayCostTest` (`-Dweft.state.events`):
+
+| History | 8,000 events | 32,000 | 128,000 |
+|---|---|---|---|
+| Kicks and rejoins against profile changes | 26 | 149 | 820 |
+| Restrictions of thousands of ranks | 94 | 588 | 1,488 |
+| Kicks and joins from random parents, the slowest | 90 | 655 | 3,608 |
+
+A merge that cancels events stores a few bytes for each. A server of an earlier release cannot join a new room.
+Of two concurrent edits of the power levels the higher user's now stays, where version 12 keeps the lower user's.
