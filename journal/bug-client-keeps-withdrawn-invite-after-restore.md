@@ -21,3 +21,4 @@ Found by the tester of the sync fixes. A token holds two invites. A longer list 
 **Cost.** The new table `ENDED_INVITES`, which d310361 ignores, and 4 bytes in such a token. Its client can get a `leave` for an invite that it never had.
 
 **Still open.** If the server confirmed the withdrawal of a remote invite before the loss, and the client had not synced since, no record of that invite remains.
+`ResumedClientTest.oneOfThreeInvitesEndsAlthoughARestoreLostItsWithdrawal` is expected to fail.

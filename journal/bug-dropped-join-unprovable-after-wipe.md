@@ -11,3 +11,5 @@ An origin also [signs its own events again](bug-restored-reopener-splits-room.md
 
 **Cost.** At each power event, 64 bytes and one verification for each chain that has grown since the last one.
 Signatures are not kept at the leave of a user whose server stays. If such a leave drops an invitee's join, which is a [known fault](../docs/resolution.md#known-faults), only its origin can prove that.
+
+**Open.** Two cases of `WipedRemoverTest` are expected to fail, both after a change of that origin's key: such a leave, and a join rule that arrived in a pack of d310361.

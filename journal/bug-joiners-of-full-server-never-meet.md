@@ -13,6 +13,6 @@ which joiners of earlier releases understand too. It checks at the start and at 
 
 **Tests.** `FullDiskTest.serversThatJoinThroughAFullServerConvergeOrAreRefused`, `fullServerRefersAJoinToAnotherMember`.
 
-**Cost.** A room whose only reachable server is full cannot be joined: 502, with the cause. If the disk fills in the round trip between the history and the join, that joiner is as alone as if the server had stopped then.
+**Cost.** A room whose only reachable server is full cannot be joined: 502, with the cause. If the disk fills in the round trip between the history and the join, that joiner is as alone as if the server had stopped then (`FullDiskTest.joinersMeetAlthoughTheDiskFillsAfterTheirHistory`, expected to fail).
 
 **Release d310361.** It has the bug too.

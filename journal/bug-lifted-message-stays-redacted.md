@@ -10,4 +10,7 @@ Found by the tester of the link and seal fixes. A matrix-js-sdk client showed a 
 **Test.** `AutoSealTest.liftResetsTheTimelineOfAClientThatReceivedARedaction`.
 
 **Cost.** A token does not say whether its client passed such a message before or under the seal. So both kinds get the limited timeline, and the second has the message only from `/messages`.
-A client that keeps its events across a limited timeline keeps the redaction.
+
+**Open.** A client that keeps its events across a limited timeline, as matrix-js-sdk does with `timelineSupport`, keeps the redaction. A later tester showed that.
+A redaction is the only way to hide an event in such a client, and nothing undoes it. A server cannot know whether a provisional seal will be lifted, so it errs either for lifted seals or for those that stay.
+No other choice was built. `LiftedSealSyncTest.liftedMessageHasNoRedactionInAnyTimeline` is expected to fail.

@@ -7,7 +7,8 @@ Found by the core tester. A new member suspended a server for 128 s for the fork
 **Fix.** Up to 32 forks, the count that already separates restores from a flood, a suspension lasts at most 2 s.
 
 Over 32 forks then still counted as a flood, and a pack with them as invalid. Their age cannot be proven: their origin chooses the timestamps, and can merge them itself.
-So the history for a join has an allowance of its own, 256 forks for each source. A member that gets the 33rd fork later still puts its origin on probation for an hour.
+So the history for a join has an allowance of its own, 256 forks for each source. A member that got the 33rd fork later still put its origin on probation for an hour, however rare the forks were.
+Up to 256, that now needs more than 4 forks and one more an hour (`ForkProbationTest`). So an attacker that forks once an hour stays off probation for ten days.
 
 **Tests.** `SlowPeerTest.newMemberFollowsAServerWithOldForks`, `newMemberFollowsAServerWithVeryManyOldForks`. The second used to fail in its set-up, whose 40 restores within minutes are a flood to the old member too. They are now an hour apart.
 

@@ -9,4 +9,4 @@ That alone failed when a third server imported the bundles and the origin passed
 
 **Tests.** `HonestSealFaultTest.successiveBundlesOfLostEventsVoidNothing`, and `AutoSealTest.contradictionsThatOthersDeliverCauseOnlyAProvisionalSeal`.
 
-**Cost.** An optional trailing field in `Heads`. An origin on d310361 does not send it, and can still get a final seal by passing its lost events on. An attacker that sets it, or delivers only through others, gets a provisional seal, and can reveal its messages by stopping, like one that invents a head. Bundles that follow the fourth within 30 s are void until the lift.
+**Cost.** An optional trailing field in `Heads`. An origin on d310361 does not send it, and can still get a final seal by passing its lost events on. An attacker that sets it, or delivers only through others, gets a provisional seal, and can reveal its messages by stopping, like one that invents a head (`ClaimedRecoveryTest`, expected to fail: the claim cannot be verified). Bundles that follow the fourth within 30 s are void until the lift.

@@ -9,4 +9,6 @@ Waiting for all members across restarts would repeat the offers at each start fo
 
 **Tests.** `WithheldLeaveTest`, with three and six hostile members.
 
+**Open.** After a restart, the comparison with up to 16 members takes the place of these offers. A metered server that is not behind NAT dials none (`lastEventsReachAnHonestMemberAfterARestart`, expected to fail).
+
 **Cost.** Up to 16 more connections when a server's last user leaves a room, and probes of those members that are down.

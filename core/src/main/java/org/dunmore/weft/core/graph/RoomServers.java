@@ -135,7 +135,7 @@ public final class RoomServers {
     }
 
     /**
-     * Returns the position of the last event of {@code serverName} if a joined user wrote it and the current state has
+     * Returns the position of the last event of {@code serverName} if it was joined at that event and the current state has
      * neither a join of that server nor the end of one, because resolution has dropped them. Otherwise returns -1.
      */
     public int findLastPositionOfDroppedServer(String serverName) {
@@ -144,8 +144,10 @@ public final class RoomServers {
             return -1;
         }
         StoredEvent head = room.getEvent(branch.getHeadPosition());
+        if (head.isMerge()) {
+            return hasJoinedUser(room.getState(head.getFrontierBefore()), serverName) ? head.getPosition() : -1;
+        }
         return head.isAccepted()
-                        && !head.isMerge()
                         && Stream.of(head.getFrontierBefore(), head.getFrontierAfter())
                                 .anyMatch(frontier ->
                                         room.getState(frontier).getMembership(head.getSender()) == Membership.JOIN)

@@ -13,6 +13,7 @@ public final class ForkFloods {
 
     private final Room room;
     private final Map<ServerKey, Long> lastForkMillis = new HashMap<>();
+    private final Map<ServerKey, TokenBucket> forkBudgets = new HashMap<>();
     private int checkedBranchCount;
 
     public ForkFloods(Room room) {
@@ -22,13 +23,23 @@ public final class ForkFloods {
 
     /** Returns whether the room has stored such a fork of {@code key}, from any peer, within the last hour. */
     public boolean isFlooding(ServerKey key, boolean isJoined, long now) {
-        int maxBranchCount = isJoined ? RoomBudget.MAX_OWN_FORKS_PER_PACK : RoomBudget.MAX_HISTORICAL_FORKS;
         for (; checkedBranchCount < room.getChains().getBranchCount(); checkedBranchCount++) {
             Origin origin = room.getChains().getBranch(checkedBranchCount).getOrigin();
-            if (origin.getBranches().size() > maxBranchCount) {
+            int branchCount = origin.getBranches().size();
+            boolean isFrequent = isJoined && branchCount > 1 && !acquireFork(origin, now);
+            if (branchCount > (isFrequent ? RoomBudget.MAX_OWN_FORKS_PER_PACK : RoomBudget.MAX_HISTORICAL_FORKS)) {
                 lastForkMillis.put(origin.getCertificate().key(), now);
             }
         }
         return now - lastForkMillis.getOrDefault(key, Scheduler.DISTANT_PAST) < MEMORY_MILLIS;
+    }
+
+    /** Returns whether a fork is within {@link RoomBudget#FREE_OWN_FORKS}, and one more an hour. */
+    private boolean acquireFork(Origin origin, long now) {
+        return forkBudgets
+                .computeIfAbsent(
+                        origin.getCertificate().key(),
+                        _ -> new TokenBucket(1000.0 / MEMORY_MILLIS, RoomBudget.FREE_OWN_FORKS))
+                .tryAcquire(now);
     }
 }

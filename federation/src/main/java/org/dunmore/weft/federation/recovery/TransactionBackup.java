@@ -79,8 +79,11 @@ final class TransactionBackup {
     /** The tags of each connection that may not have arrived, at most {@link #MAX_BACKLOG_TAGS}. */
     private final Map<Connection, ArrayDeque<SentTag>> sentTags = new LinkedHashMap<>();
 
-    /** The row of each queued tag that found no holder, so that it outlasts a restart in a split. */
+    /** The row of each queued tag that found no holder, so that it outlasts a restart. */
     private final Map<Tag, Long> rowNumbers = new HashMap<>();
+
+    /** The rows of dropped tags. They are deleted with the next send, so that they need no sync of their own. */
+    private final List<Long> obsoleteRowNumbers = new ArrayList<>();
 
     private long nextRowNumber;
     private boolean sendScheduled;
@@ -106,7 +109,13 @@ final class TransactionBackup {
         ByteBuffer hash = hashWithSecret(transaction);
         long maskedEvent = abbreviateEvent(event) ^ hash.getLong(Long.BYTES);
         waitingTags.add(new Tag(room, hash.getLong(0) ^ getKeyMask(maskedEvent), maskedEvent));
+        if (selectHolders(room).isEmpty()) {
+            // In the event's batch, so that no crash separates them.
+            storeUnsentTag(waitingTags.getLast());
+        }
         moveExcessToBacklog(waitingTags, BURST_TAG_COUNT);
+        obsoleteRowNumbers.forEach(rowNumber -> context.store().delete(createRowKey(rowNumber)));
+        obsoleteRowNumbers.clear();
         if (!sendScheduled) {
             sendScheduled = true;
             context.scheduler().runAfterSync(() -> {
@@ -270,7 +279,10 @@ final class TransactionBackup {
     private void moveExcessToBacklog(ArrayDeque<Tag> tags, int maxCount) {
         while (tags.size() > maxCount) {
             if (backlogTags.size() == MAX_BACKLOG_TAGS) {
-                deleteUnsentTag(backlogTags.remove());
+                Long rowNumber = rowNumbers.remove(backlogTags.remove());
+                if (rowNumber != null) {
+                    obsoleteRowNumbers.add(rowNumber);
+                }
             }
             backlogTags.add(tags.remove());
             scheduleBacklog();

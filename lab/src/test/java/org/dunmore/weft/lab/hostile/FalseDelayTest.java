@@ -2,16 +2,21 @@ package org.dunmore.weft.lab.hostile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.PackCodec;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source announces events, sends none, and claims the longest delay that {@code Busy} can state. */
 class FalseDelayTest {
@@ -70,6 +75,61 @@ class FalseDelayTest {
 
         simulation.runUntil(join::isDone, Simulation.CONVERGENCE_MILLIS, () -> "the join has no response");
         assertThat(join).isCompleted();
+    }
+
+    @Test
+    @ExpectedToFail("only a whole pack can be checked, so its bytes extend the timeout as those of a slow link do")
+    void joinFailsWithinTwoMinutesIfItsSourceSendsAnEndlessPack() {
+        AtomicLong nowMillis = new AtomicLong();
+        AttackFixture fixture =
+                new AttackFixture(1, 3, List.of(new Attacker(1, _ -> new EndlessPack(nowMillis::get), 1)));
+        fixture.simulation.repeatAction(100, () -> nowMillis.addAndGet(100));
+        Simulation simulation = fixture.simulation;
+        RoomId roomId = simulation.createRoom(simulation.selectServers(1));
+        fixture.startAttacks();
+        simulation.runFor(1000);
+
+        CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+
+        simulation.runUntil(join::isDone, 120_000, () -> "the join has no response");
+    }
+
+    /** Answers a subscription for a join with a pack of the largest size, at 256 kbit/s. */
+    private static final class EndlessPack implements Attack {
+        private static final int BYTES_PER_MILLISECOND = 32;
+
+        private final LongSupplier clock;
+        private long startMillis;
+        private long connectionId = -1;
+        private int streamId;
+        private int offset;
+
+        EndlessPack(LongSupplier clock) {
+            this.clock = clock;
+        }
+
+        @Override
+        public boolean permitsInbound(PeerConnection peer, Message message) {
+            if (!(message instanceof Message.Subscribe subscribe)
+                    || subscribe.joiningUser().isEmpty()) {
+                return true;
+            }
+            connectionId = peer.id;
+            streamId = subscribe.streamId();
+            startMillis = clock.getAsLong();
+            offset = 0;
+            return false;
+        }
+
+        @Override
+        public void attackPeer(PeerConnection peer) {
+            if (peer.id == connectionId && offset < (clock.getAsLong() - startMillis) * BYTES_PER_MILLISECOND) {
+                byte[] bytes = new byte[Message.PackChunk.MAX_BYTES];
+                Arrays.fill(bytes, (byte) 50);
+                peer.sendMessage(new Message.PackChunk(streamId, 0, PackCodec.MAX_BYTES, offset, bytes));
+                offset += bytes.length;
+            }
+        }
     }
 
     private AttackFixture createFixture(int serverCount, int attackerIndex) {

@@ -9,6 +9,7 @@ import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WithheldLeaveTest {
     private static final int LEAVING_INDEX = 3;
@@ -16,22 +17,29 @@ class WithheldLeaveTest {
     /** The leaving server reaches only the withholding one at first. Afterwards no member can dial it. */
     @Test
     void lastEventsReachHonestMembersAlthoughAHostileOneConfirmedThem() {
-        assertLeaveArrives(List.of(1), true);
+        assertLeaveArrives(List.of(1), true, false);
     }
 
     @Test
     void lastEventsReachAnHonestMemberAlthoughThreeHostileOnesConfirmedThem() {
-        assertLeaveArrives(List.of(1, 4, 5), true);
+        assertLeaveArrives(List.of(1, 4, 5), true, false);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void lastEventsReachAnHonestMemberAlthoughSixHostileOnesConfirmedThem(boolean behindNat) {
-        assertLeaveArrives(List.of(1, 4, 5, 6, 7, 8), behindNat);
+        assertLeaveArrives(List.of(1, 4, 5, 6, 7, 8), behindNat, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "the offers that follow three receipts end at a restart, and a metered server with an address dials nobody then")
+    void lastEventsReachAnHonestMemberAfterARestart() {
+        assertLeaveArrives(List.of(1, 4, 5), false, true);
     }
 
     /** Server 0 is honest. The leaving server reaches only {@code hostileIndexes} until the heal. */
-    private static void assertLeaveArrives(List<Integer> hostileIndexes, boolean behindNat) {
+    private static void assertLeaveArrives(List<Integer> hostileIndexes, boolean behindNat, boolean restarts) {
         AttackFixture fixture = new AttackFixture(
                 1,
                 3 + hostileIndexes.size(),
@@ -60,6 +68,11 @@ class WithheldLeaveTest {
         simulation.runFor(120_000);
         assertThat(simulation.getServer(1).hasEvent(fixture.roomId, leave)).isTrue();
         assertThat(simulation.getServer(0).hasEvent(fixture.roomId, leave)).isFalse();
+        if (restarts) {
+            leaving.kill();
+            leaving.start();
+            simulation.runFor(120_000);
+        }
         simulation.getNetwork().healNetwork();
 
         simulation.runUntil(

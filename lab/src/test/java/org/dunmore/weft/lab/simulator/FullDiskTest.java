@@ -12,6 +12,7 @@ import org.dunmore.weft.federation.RemoteFailureException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that cannot store events keeps reading its connections, and ends the waits for its imports. */
 class FullDiskTest {
@@ -137,6 +138,25 @@ class FullDiskTest {
                 .forEach(index ->
                         simulation.awaitResult(room.getUser(index).joinRoom(room.roomId(), room.getServer(0))));
         room.awaitConvergence(0, 1, 2);
+    }
+
+    @Test
+    @ExpectedToFail("the room's only server cannot store the joins, so nobody tells the joiners of each other")
+    void joinersMeetAlthoughTheDiskFillsAfterTheirHistory() {
+        Simulation simulation = new Simulation(1, 3);
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0), simulation.selectServers(1, 2), 10_000_000, 200, 0);
+        Fixture room = Fixture.createFixture(simulation, 1);
+        List<CompletableFuture<EventId>> joins = IntStream.of(1, 2)
+                .mapToObj(index -> room.getUser(index).joinRoom(room.roomId(), room.getServer(0)))
+                .toList();
+        simulation.runUntil(() -> joins.stream().anyMatch(CompletableFuture::isDone), 60_000, () -> "both joins wait");
+
+        room.getServer(0).getProcess().setStorageAvailable(false);
+
+        joins.forEach(simulation::awaitResult);
+        room.awaitEvent(2, room.sendMessage(1));
     }
 
     @Test

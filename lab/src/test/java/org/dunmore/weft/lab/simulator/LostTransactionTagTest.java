@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry creates a second event if its server has recovered the first event without its tag. */
 class LostTransactionTagTest {
@@ -46,6 +49,67 @@ class LostTransactionTagTest {
                         .count())
                 .as("transactions whose retry creates a second event")
                 .isZero();
+    }
+
+    @Test
+    void tagOfTheLastSendBeforeACrashInASplitSurvives() {
+        assertLastTagSurvivesACrash(60_000);
+    }
+
+    @Test
+    @ExpectedToFail("a tag is not stored while a connection to a holder is open, even if that link is cut")
+    void tagOfASendBetweenACutAndACrashSurvives() {
+        assertLastTagSurvivesACrash(0);
+    }
+
+    @Test
+    void tagOfAnUnsharedRoomSurvivesARestart() {
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        fixture.awaitEvent(
+                1, fixture.simulation().awaitResult(fixture.getUser(0).leaveRoom(fixture.roomId())));
+        sendTransaction(0);
+        fixture.simulation().runFor(5000);
+        fixture.restartServer(1, _ -> {});
+        fixture.simulation().runFor(30_000);
+        fixture.simulation().awaitResult(fixture.getUser(0).joinRoom(fixture.roomId(), server));
+
+        assertTagReturnsAfterRestore(snapshot);
+    }
+
+    /** The crash follows the sync of the event's batch, and loses all later writes. */
+    private void assertLastTagSurvivesACrash(long sendDelayMillis) {
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        server.setSyncMillis(100);
+        fixture.splitNetwork(1);
+        fixture.simulation().runFor(sendDelayMillis);
+        Room room = fixture.getRoom(1);
+        server.getProcess().runTask(() -> {
+            server.getNode()
+                    .getRooms()
+                    .authorEvent(room, fixture.getUser(1).createBody(EventTypes.MESSAGE, null, "{}"));
+            server.getNode()
+                    .getRecovery()
+                    .recordTransaction(room, createTransaction(0), room.getEvent(room.getLength() - 1));
+        });
+        fixture.simulation().runFor(150);
+        EventId eventId = fixture.listEventIds(1).getLast();
+        server.cutPower();
+        server.start();
+        assertThat(fixture.hasEvent(1, eventId)).isTrue();
+        fixture.getNetwork().healNetwork();
+
+        assertTagReturnsAfterRestore(snapshot);
+    }
+
+    private void assertTagReturnsAfterRestore(SimulatedServer.Snapshot snapshot) {
+        fixture.awaitConvergence(0, 1);
+        fixture.simulation().runFor(60_000);
+        fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
+        fixture.simulation().runFor(60_000);
+
+        assertThat(server.getNode().getRecovery().findRecoveredEvent(fixture.getRoom(1), createTransaction(0)))
+                .as("the event of the transaction")
+                .isNotNull();
     }
 
     private EventId sendTransaction(int index) {

@@ -7,18 +7,33 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server does not learn of a room, a removal or a server although a peer that it can reach knows of it. */
 class UnreportedRoomTest {
-    @Test
-    void wipedServerRecoversARoomInWhichResolutionDroppedItsJoin() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void wipedServerRecoversARoomInWhichResolutionDroppedItsJoin(boolean endsWithAMerge) {
         Fixture fixture = Fixture.createFixture(new Simulation(1, 3), 2);
         Simulation simulation = fixture.simulation();
         fixture.splitNetwork(0);
         fixture.setJoinRule("invite");
         simulation.awaitResult(fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(1)));
         EventId eventId = fixture.sendMessage(2);
+        if (endsWithAMerge) {
+            fixture.sendMessage(1);
+            fixture.awaitConvergence(1, 2);
+            SimulatedServer server = fixture.getServer(2);
+            server.getProcess().runTask(() -> server.getNode().getRooms().mergeTips(fixture.getRoom(2)));
+            simulation.runFor(1000);
+            eventId = fixture.listEventIds(2).getLast();
+            assertThat(fixture.getRoom(2)
+                            .getEvent(fixture.getRoom(2).findPosition(eventId))
+                            .isMerge())
+                    .isTrue();
+        }
         fixture.awaitEvent(1, eventId);
         fixture.getNetwork().healNetwork();
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);

@@ -2,14 +2,23 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Pack;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An event of server 0 drops the join of server 2 in a merge. Server 0 loses its disk and key before server 2 is told. */
 class WipedRemoverTest {
@@ -39,6 +48,62 @@ class WipedRemoverTest {
         if (change != Change.JOIN_RULE) {
             simulation.awaitResult(inviter.setMembership(roomId, fixture.getUser(2), "invite"));
         }
+        assertServerLearnsOfItsDroppedJoin();
+    }
+
+    @Test
+    @ExpectedToFail("d310361 omits the signature at a join rule, and a new key cannot sign the old chain")
+    void serverLearnsOfAJoinRuleFromAPackOfAnEarlierRelease() {
+        fixture.restartServer(0, server -> Fixture.rewriteMessages(server, WipedRemoverTest::removeCoveredSignatures));
+        simulation.runFor(10_000);
+
+        serverLearnsOfItsDroppedJoin(Change.JOIN_RULE);
+    }
+
+    @Test
+    @ExpectedToFail("packs omit the signature at the leave of a user whose server stays")
+    void serverLearnsThatTheLeaveOfItsInviterDroppedItsJoin() {
+        SimulatedUser leavingInviter = fixture.getServer(0).getUser("inviter");
+        simulation.awaitResult(leavingInviter.joinRoom(roomId));
+        fixture.setJoinRule("invite");
+        SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
+        fixture.awaitEvent(
+                1, simulation.awaitResult(leavingInviter.setMembership(roomId, fixture.getUser(2), "invite")));
+        fixture.splitNetwork(0);
+        // The restore and the earlier clock make the leave concurrent with the invite, and order it first.
+        fixture.restartServer(0, server -> {
+            server.restoreDisk(snapshot);
+            server.setClockSkewMillis(-60_000);
+        });
+        simulation.awaitResult(leavingInviter.leaveRoom(roomId));
+        fixture.sendMessage(0);
+
+        assertServerLearnsOfItsDroppedJoin();
+    }
+
+    /** Keeps only the last signature of each chain in a pack of one chunk. */
+    private static Message removeCoveredSignatures(Message message) {
+        if (!(message instanceof Message.PackChunk chunk) || chunk.packLength() != chunk.bytes().length) {
+            return message;
+        }
+        Pack pack = PackCodec.decode(chunk.bytes());
+        Set<ServerKey> signedOrigins = new HashSet<>();
+        List<Pack.Entry> entries = new ArrayList<>();
+        for (Pack.Entry entry : pack.entries().reversed()) {
+            entries.addFirst(new Pack.Entry(
+                    entry.format(),
+                    entry.origin(),
+                    entry.sequence(),
+                    entry.references(),
+                    entry.timestamp(),
+                    entry.packedBody(),
+                    signedOrigins.add(entry.origin()) ? entry.signature() : null));
+        }
+        byte[] bytes = PackCodec.encode(new Pack(pack.externalIds(), entries, pack.certificates(), pack.textBlock()));
+        return new Message.PackChunk(chunk.streamId(), chunk.backlogCount(), bytes.length, 0, bytes);
+    }
+
+    private void assertServerLearnsOfItsDroppedJoin() {
         simulation.awaitResult(fixture.getUser(2).joinRoom(roomId, fixture.getServer(1)));
         fixture.awaitConvergence(1, 2);
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);

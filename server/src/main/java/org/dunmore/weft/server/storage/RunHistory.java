@@ -14,7 +14,7 @@ import org.dunmore.weft.core.store.Table;
  * tell whether one store continues the other, which no clock or file name can.
  */
 public record RunHistory(List<Run> runs) {
-    /** A store no longer counts as the continuation of a backup that is more runs old. */
+    /** A store no longer counts as the continuation of a backup whose run it has dropped. */
     private static final int MAX_RUN_COUNT = 10_000;
 
     /** The end of the run that is still writing. */
@@ -86,8 +86,27 @@ public record RunHistory(List<Run> runs) {
         int index = runs.getLast().index + 1;
         new Run(index, UUID.randomUUID().toString(), OPEN_END, followsLoss).writeTo(store);
         if (runs.size() >= MAX_RUN_COUNT) {
-            store.delete(Table.RUNS.createKey(runs.getFirst().index));
+            store.delete(Table.RUNS.createKey(findShortestRun().index));
         }
+    }
+
+    /**
+     * Returns the oldest run with the fewest writes, so that failed starts and reloads displace no run that served. Only
+     * the first run may be one that follows a loss, and the last one is never returned.
+     */
+    private Run findShortestRun() {
+        Run shortest = runs.getFirst();
+        long minWriteCount = shortest.endSequenceNumber;
+        for (int index = 1; index < runs.size() - 1; index++) {
+            Run run = runs.get(index);
+            // The difference is negative if a restore has lowered the sequence numbers.
+            long writeCount = run.endSequenceNumber - runs.get(index - 1).endSequenceNumber;
+            if (!run.followsLoss && writeCount >= 0 && writeCount < minWriteCount) {
+                shortest = run;
+                minWriteCount = writeCount;
+            }
+        }
+        return shortest;
     }
 
     /** Makes this the history of {@code store}, which has taken over the state that this history ends in. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What /sync gives when a provisional seal of Bob ends. East never fetches West's events, so all of Bob's ignore his ban. */
 class LiftedSealSyncTest extends TwoServerRoom {
@@ -90,6 +91,24 @@ class LiftedSealSyncTest extends TwoServerRoom {
         client.catchUp();
 
         assertThat(client.getTexts()).isEqualTo(texts);
+    }
+
+    /** With {@code timelineSupport}, matrix-js-sdk keeps a redacted event across a limited timeline. */
+    @Test
+    @ExpectedToFail("a provisional seal causes a synthetic redaction, which its lift cannot undo")
+    void liftedMessageHasNoRedactionInAnyTimeline() {
+        SyncClient client = new SyncClient(alice, room);
+        setSeal(moderator, true);
+        List<String> texts = sendFromBob("shown", 1);
+        client.catchUp();
+        west.pullFrom(north, room);
+        client.catchUp();
+        setSeal(moderator, false);
+        west.pullFrom(north, room);
+        client.catchUp();
+
+        assertThat(alice.readTexts(room)).isEqualTo(texts);
+        assertThat(client.timeline).as("redactions").noneMatch(event -> event.has("redacts"));
     }
 
     static LongStream listSeeds() {

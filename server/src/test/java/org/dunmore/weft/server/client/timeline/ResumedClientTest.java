@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -12,6 +13,7 @@ import org.dunmore.weft.federation.RoomGateway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Clients that continue with an old token of /sync or /messages. */
@@ -277,6 +279,34 @@ class ResumedClientTest extends TwoServerRoom {
             token = page.path("end").stringValue(token);
         }
         return token;
+    }
+
+    @Test
+    void oneOfTwoInvitesEndsAlthoughARestoreLostItsWithdrawal() {
+        assertInviteEndsWithoutARecord(2);
+    }
+
+    @Test
+    @ExpectedToFail("a token holds two invites, and the restore has lost the stored list and the withdrawal")
+    void oneOfThreeInvitesEndsAlthoughARestoreLostItsWithdrawal() {
+        assertInviteEndsWithoutARecord(3);
+    }
+
+    private void assertInviteEndsWithoutARecord(int inviteCount) {
+        TestUser dave = west.getUser("dave");
+        MemoryStore backup = west.copyStore();
+        List<RoomId> roomIds = Stream.generate(() -> creator.createRoom(bob))
+                .limit(inviteCount)
+                .toList();
+        roomIds.forEach(roomId -> creator.setMembership(roomId, dave, "invite"));
+        SyncClient client = new SyncClient(dave, roomIds.getFirst());
+        assertThat(client.section).isEqualTo("invite");
+        creator.setMembership(roomIds.getFirst(), dave, "leave");
+
+        west.restartServer(backup);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
     }
 
     private void assertInvitesEndAfterAWipe(int inviteCount) {

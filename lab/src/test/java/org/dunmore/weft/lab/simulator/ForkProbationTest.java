@@ -1,0 +1,34 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.federation.admission.ForkFloods;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Server 0 forks its chain by restores in splits, and server 1 is a member throughout. */
+class ForkProbationTest {
+    /** The judged times are {@code intervalMillis} apart. */
+    @ParameterizedTest
+    @CsvSource({"3600000, false", "60000, true"})
+    void onlyFrequentForksAreAFlood(long intervalMillis, boolean isFlood) {
+        Fixture fixture = Fixture.createFixture(2);
+        ServerKey key = fixture.getServer(0).getIdentity().certificate().key();
+        ForkFloods floods = new ForkFloods(fixture.getRoom(1));
+        for (int count = 1; count <= 36; count++) {
+            fixture.simulation().runFor(3_600_000);
+            SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
+            fixture.awaitEvent(1, fixture.sendMessage(0));
+            fixture.splitNetwork(0);
+            fixture.restartServer(0, server -> server.restoreDisk(snapshot));
+            fixture.sendMessage(0);
+            fixture.getNetwork().healNetwork();
+            fixture.awaitConvergence(0, 1);
+
+            assertThat(floods.isFlooding(key, true, count * intervalMillis))
+                    .as("a flood after %d forks", count)
+                    .isEqualTo(isFlood && count >= 32);
+        }
+    }
+}
