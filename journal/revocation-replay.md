@@ -80,5 +80,8 @@ One resolution of the histories of `RankedReplayCostTest` (`-Dweft.state.events`
 | Restrictions of thousands of ranks | 94 | 588 | 1,488 |
 | Kicks and joins from random parents, the slowest | 90 | 655 | 3,608 |
 
+Each sweep compares the tables of the active power levels events. With 250 and 1,000 events that change 3,500 entries each, a fork from before them took 1.8 and 5.5 s in a heap of 256 MiB, against 0.03 s in version 12.
+That is linear in their bytes, and about half of it counts as resolution work.
+
 A merge that cancels events stores a few bytes for each. A server of an earlier release cannot join a new room.
 Of two concurrent edits of the power levels the higher user's now stays, where version 12 keeps the lower user's.
