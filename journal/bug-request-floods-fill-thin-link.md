@@ -18,7 +18,7 @@ senders need no change. Over a WAN, the requests for heads within a period share
 - Holding a refused peer's present connection, to save its next dial and flight: 4 of the 20 seeds were late.
 - Longer waits for high ranks whose least round trip is twice that of another server of the site: the same times on 19 of 20 seeds.
 
-**Tests.** `GeneratedNetworkTest.healsDespiteRequestFloodsOnAThinLink`, `SharedLinkTest`.
+**Tests.** `GeneratedNetworkTest.mostHealsOnThinLinksEndInTime`, `SharedLinkTest`.
 
 **Cost.** A second request for heads waits up to a period. An honest server that removes over two of a peer's users a second for a minute, while that peer can fetch none of it, is refused once.
 

@@ -151,10 +151,13 @@ final class RemovalRule {
                 .stream()
                 .filter(position -> {
                     StoredEvent event = room.getEvent(position);
-                    return IntStream.of(event.getFrontierBefore(), event.getFrontierAfter())
-                            .anyMatch(frontier -> room.getState(frontier)
-                                            .getMembership(event.getBody().sender())
-                                    == Membership.JOIN);
+                    return event.isAccepted()
+                            && !event.isMerge()
+                            && IntStream.of(event.getFrontierBefore(), event.getFrontierAfter())
+                                    .anyMatch(frontier -> room.getState(frontier)
+                                                    .getMembership(
+                                                            event.getBody().sender())
+                                            == Membership.JOIN);
                 });
     }
 

@@ -1,12 +1,12 @@
 package org.dunmore.weft.lab.hostile;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.lab.simulator.ParallelSeeds;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
@@ -55,19 +55,13 @@ class ForksOverSlowLinkTest {
         assertForksPassHostileNeighbor(seed);
     }
 
-    /** Any change of timing moves a single seed by many seconds. {@code -Dweft.forks.seeds=N} runs more. */
+    /** Any change of timing moves a single seed by many seconds. */
     @Test
     void forksReachAServerWhoseOnlyNeighborIsHostileOnEverySeed() {
-        for (int seed = 1; seed <= Integer.getInteger("weft.forks.seeds", 16); seed++) {
-            attackedRoomIds.clear();
-            int currentSeed = seed;
-            assertThatCode(() -> assertForksPassHostileNeighbor(currentSeed))
-                    .as("seed %d", seed)
-                    .doesNotThrowAnyException();
-        }
+        ParallelSeeds.assertSeedsPass(1, 96, seed -> new ForksOverSlowLinkTest().assertForksPassHostileNeighbor(seed));
     }
 
-    private void assertForksPassHostileNeighbor(int seed) {
+    private void assertForksPassHostileNeighbor(long seed) {
         Simulation simulation = new Simulation(seed, 6);
 
         List<List<SimulatedServer>> sites =

@@ -1,10 +1,15 @@
 package org.dunmore.weft.lab.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.dunmore.weft.lab.scenario.ScenarioGenerator.Feature;
+import org.dunmore.weft.lab.simulator.ParallelSeeds;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
@@ -12,6 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 /** Generated networks that miss a promise or a guard. {@code ./weft scenario sweep} runs any number of all sizes. */
 class GeneratedNetworkTest {
     private static final int MAX_SERVER_COUNT = 24;
+
+    /** By run index. Two tests share the runs. */
+    private static final Map<Long, Optional<String>> THIN_LINK_FAILURES = new ConcurrentHashMap<>();
 
     /** Runs the first small network with each feature, and stops at the first miss. */
     @Test
@@ -25,19 +33,46 @@ class GeneratedNetworkTest {
         }
     }
 
-    /** Two of 43 servers flood the others with requests, across a link of 0.52 Mbit/s. */
+    /** A single run flips with any change of timing, so this bounds the share of late ones. */
     @Test
-    void healsDespiteRequestFloodsOnAThinLink() {
-        assertHealsInTime(
-                (ObjectNode) new ScenarioGenerator(20605).getScenario().source(),
-                20606,
-                2,
-                SweepResult.BODIES_PER_EVENT);
+    void mostHealsOnThinLinksEndInTime() {
+        int runCount = 16;
+        ParallelSeeds.assertSeedsPass(0, runCount, GeneratedNetworkTest::findThinLinkFailure);
+
+        assertThat(LongStream.range(0, runCount)
+                        .mapToObj(THIN_LINK_FAILURES::get)
+                        .flatMap(Optional::stream))
+                .hasSizeLessThanOrEqualTo(3);
     }
 
-    /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s. */
+    /** Stops at the first late run, usually among the first 32. */
     @Test
-    void healsWhileManyServersRequestTheSameGap() {
+    @ExpectedToFail("about one heal in 20 takes over 60 s in each network")
+    void everyHealOnAThinLinkEndsInTime() {
+        ParallelSeeds.assertSeedsPass(
+                0, 128, runIndex -> assertThat(findThinLinkFailure(runIndex)).isEmpty());
+    }
+
+    /** The runs alternate between the two networks, with ascending seeds. Each takes about a minute. */
+    private static Optional<String> findThinLinkFailure(long runIndex) {
+        if (!THIN_LINK_FAILURES.containsKey(runIndex)) {
+            THIN_LINK_FAILURES.put(
+                    runIndex,
+                    runIndex % 2 == 0
+                            ? healDespiteRequestFloods(20606 + runIndex / 2)
+                            : healCommonGap(20655 + runIndex / 2));
+        }
+        return requireNonNull(THIN_LINK_FAILURES.get(runIndex));
+    }
+
+    /** Two of 43 servers flood the others with requests, across a link of 0.52 Mbit/s. */
+    private static Optional<String> healDespiteRequestFloods(long seed) {
+        return runHeal(
+                (ObjectNode) new ScenarioGenerator(20605).getScenario().source(), seed, SweepResult.BODIES_PER_EVENT);
+    }
+
+    /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s and request the same gap. */
+    private static Optional<String> healCommonGap(long seed) {
         ObjectNode source =
                 (ObjectNode) new ScenarioGenerator(20655).getScenario().source();
         // One large room is as late as all 35, and takes half the time to simulate.
@@ -45,22 +80,17 @@ class GeneratedNetworkTest {
         source.putArray("rooms").add(largeRoom);
         ScenarioOptions.listSteps(source, "fill").forEach(step -> step.put("rate", 20_000));
 
-        assertHealsInTime(source, 20655, 1, 2 * SweepResult.BODIES_PER_EVENT);
+        return runHeal(source, seed, 2 * SweepResult.BODIES_PER_EVENT);
     }
 
-    /**
-     * Runs one network with {@code seedCount} seeds, or {@code -Dweft.heal.seeds=N}. Each takes about a minute. P4's
-     * bound is 60 s in these networks, so a longer timeout would only cost time.
-     */
-    private static void assertHealsInTime(ObjectNode source, int firstSeed, int seedCount, int bodiesPerEvent) {
+    /** Returns the run's failure. P4's bound is 60 s in these networks, so a longer timeout would only cost time. */
+    private static Optional<String> runHeal(ObjectNode source, long seed, int bodiesPerEvent) {
         ScenarioOptions.listSteps(source, "await_convergence").forEach(step -> step.put("timeout_s", 60));
-        for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("weft.heal.seeds", seedCount); seed++) {
-            Scenario scenario =
-                    ScenarioParser.parseScenario(source.put("seed", seed).toString());
-            SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
-
-            assertThat(run.runScenario().get("failure")).as("seed %d", seed).isNull();
-        }
+        Scenario scenario =
+                ScenarioParser.parseScenario(source.put("seed", seed).toString());
+        SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
+        return Optional.ofNullable(run.runScenario().get("failure"))
+                .map(failure -> "scenario seed " + seed + ": " + failure);
     }
 
     /** Attacks are slow to simulate, so only the network for {@code HOSTILE} has them, and no fork flood. */

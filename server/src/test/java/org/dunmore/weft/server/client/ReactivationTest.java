@@ -61,7 +61,7 @@ class ReactivationTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("weft.reactivation.seeds", 12));
+        return LongStream.rangeClosed(1, Long.getLong("weft.reactivation.seeds", 24));
     }
 
     @ParameterizedTest
