@@ -40,8 +40,12 @@ public interface RoomGateway {
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);
 
-    /** {@code number} counts the ended invites of one user. */
-    record EndedInvite(int number, RoomId roomId) {}
+    /** {@code number} counts the ended invites of one user. {@code isSinceStart} is false for an end that the disk had at the start. */
+    record EndedInvite(int number, RoomId roomId, boolean isSinceStart) {
+        public EndedInvite(int number, RoomId roomId) {
+            this(number, roomId, true);
+        }
+    }
 
     /** Returns the latest withdrawn or answered remote invites of {@code userId} from {@code startNumber} on, in order. */
     List<EndedInvite> listEndedInvites(String userId, int startNumber);

@@ -1,7 +1,9 @@
 package org.dunmore.weft.federation.gateway;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.RoomId;
@@ -16,6 +18,9 @@ final class EndedInvites {
 
     private final KeyValueStore store;
 
+    /** The number of each user's first ended invite since the start of the server. */
+    private final Map<String, Integer> firstNumbersByUser = new HashMap<>();
+
     EndedInvites(KeyValueStore store) {
         this.store = store;
     }
@@ -24,6 +29,7 @@ final class EndedInvites {
         Integer lastNumber =
                 store.findLast(createKey(userId, 0), createKey(userId, Integer.MAX_VALUE), (key, _) -> readNumber(key));
         int number = lastNumber == null ? 0 : lastNumber + 1;
+        firstNumbersByUser.putIfAbsent(userId, number);
         ByteWriter value = new ByteWriter();
         roomId.write(value);
         store.put(createKey(userId, number), value.toByteArray());
@@ -34,10 +40,12 @@ final class EndedInvites {
 
     List<EndedInvite> listInvites(String userId, int startNumber) {
         List<EndedInvite> invites = new ArrayList<>();
+        int firstNumber = firstNumbersByUser.getOrDefault(userId, Integer.MAX_VALUE);
         store.scan(
                 createKey(userId, startNumber),
                 createKey(userId, Integer.MAX_VALUE),
-                (key, value) -> invites.add(new EndedInvite(readNumber(key), RoomId.read(new ByteReader(value)))));
+                (key, value) -> invites.add(new EndedInvite(
+                        readNumber(key), RoomId.read(new ByteReader(value)), readNumber(key) >= firstNumber)));
         return invites;
     }
 

@@ -20,8 +20,10 @@ class EndedInviteTest {
         fixture.getNetwork().healNetwork();
         fixture.simulation().runFor(Simulation.CONVERGENCE_MILLIS);
 
-        assertThat(listEndedInvites(0)).containsExactly(new EndedInvite(0, fixture.roomId()));
+        assertThat(listEndedInvites(0)).containsExactly(new EndedInvite(0, fixture.roomId(), true));
         assertThat(listEndedInvites(1)).isEmpty();
+        fixture.restartServer(1, _ -> {});
+        assertThat(listEndedInvites(0)).containsExactly(new EndedInvite(0, fixture.roomId(), false));
     }
 
     @Test
@@ -31,7 +33,7 @@ class EndedInviteTest {
             changeMembership("leave");
         }
 
-        assertThat(listEndedInvites(0)).hasSize(64).endsWith(new EndedInvite(69, fixture.roomId()));
+        assertThat(listEndedInvites(0)).hasSize(64).endsWith(new EndedInvite(69, fixture.roomId(), true));
     }
 
     private void changeMembership(String membership) {

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReachabilityTest {
-    private final ApiFixture server = new ApiFixture("a.test");
+    private ApiFixture server = new ApiFixture("a.test");
 
     @Test
     void contactBetweenTwoSamplesEndsTheStoredOutage() {
@@ -19,9 +21,24 @@ class ReachabilityTest {
         assertThat(sampleOutages(2000)).containsEntry("b.test", 2000L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 20})
+    void storedOutageOutlastsARestartUntilAContact(int roundTripMillis) {
+        sampleOutages(1000);
+        server = new ApiFixture(server, server.store);
+        server.nowMillis += 60_000;
+        sampleOutages(roundTripMillis, -1);
+
+        assertThat(sampleOutages(2000)).containsEntry("b.test", roundTripMillis < 0 ? 1000L : 2000L);
+    }
+
     private Map<String, Long> sampleOutages(long unreachableSinceMillis) {
+        return sampleOutages(-1, unreachableSinceMillis);
+    }
+
+    private Map<String, Long> sampleOutages(int roundTripMillis, long unreachableSinceMillis) {
         server.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, false, -1, unreachableSinceMillis, "", false));
+                List.of(new PeerStatus("b.test", null, false, roundTripMillis, unreachableSinceMillis, "", false));
         return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
                         server.api.getReachability().sampleServers()))
                 .join()

@@ -27,6 +27,10 @@ public final class Reachability {
     private final ServerContext context;
     private final JsonTable storedOutages;
     private final Map<String, Long> outageStartsByServer = new HashMap<>();
+
+    /** The servers with an outage from before the start, of which nothing has been observed since. */
+    private final Set<String> unobservedServers;
+
     private final long startMillis;
 
     public Reachability(ServerContext context) {
@@ -35,6 +39,7 @@ public final class Reachability {
         storedOutages = new JsonTable(context.store(), Table.OUTAGES);
         storedOutages.forEach(outage -> outageStartsByServer.put(
                 outage.get("server").stringValue(), outage.get("since_ts").longValue()));
+        unobservedServers = new HashSet<>(outageStartsByServer.keySet());
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(
                         this::sampleServers, SAMPLE_INTERVAL_MILLIS, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -57,6 +62,9 @@ public final class Reachability {
         // Events travel only among a room's members, so contact in one room does not end an outage in another.
         reachable.removeAll(unreachableSince.keySet());
         for (PeerStatus peer : context.gateway().getPeerStatuses()) {
+            if (peer.connected() || peer.roundTripMillis() >= 0) {
+                unobservedServers.remove(peer.name());
+            }
             if (peer.connected()) {
                 connected.add(peer.name());
             } else if (peer.unreachableSinceMillis() >= 0) {
@@ -67,11 +75,14 @@ public final class Reachability {
         reachable.addAll(connected);
         unreachableSince.keySet().removeAll(reachable);
         unreachableSince.replaceAll(this::getOutageStart);
+        unobservedServers.removeAll(reachable);
+        unobservedServers.removeAll(unreachableSince.keySet());
         if (context.commitGate().isStorageAvailable()) {
             boolean isStarting = context.time().getMonotonicMillis() - startMillis < STARTUP_MILLIS;
             // A peer without a shared room may have been reached between two samples, which only resets its failures.
             Set<String> ended = new HashSet<>(isStarting ? connected : outageStartsByServer.keySet());
             ended.removeAll(unreachableSince.keySet());
+            ended.removeAll(unobservedServers);
             storeChanges(unreachableSince, ended);
         }
         return new Sample(reachable, unreachableSince);

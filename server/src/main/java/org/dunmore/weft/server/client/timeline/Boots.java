@@ -90,6 +90,12 @@ final class Boots {
         return lengths == null ? 0 : lengths.eventCount;
     }
 
+    /** Returns the length of the room's log at the start of the current boot. */
+    int getStartLength(Room room) {
+        Lengths lengths = findLengths(room.getNumber(), currentBoot.index);
+        return lengths == null ? 0 : lengths.eventCount;
+    }
+
     /** Returns {@code token} without what the earlier {@code boot} wrote and this disk lacks. */
     SyncToken limitToken(SyncToken token, Boot boot) {
         long endNumber = 0;
@@ -115,7 +121,7 @@ final class Boots {
         }
         boolean hasLostData = isAhead || !pendingRooms.equals(token.pendingRooms());
         return new SyncToken(
-                isAhead ? SyncToken.Kind.ROLLED_BACK : token.kind(),
+                hasLostData && token.kind() == SyncToken.Kind.EXACT ? SyncToken.Kind.ROLLED_BACK : token.kind(),
                 Math.min(token.changeNumber(), endNumber),
                 isAhead ? 0 : token.streamPosition(),
                 token.latestJoinTimestamp(),

@@ -47,7 +47,10 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
             return UNBOUNDED;
         }
         if (SyncTokens.hasTokenPrefix(text)) {
-            return fromSyncToken(reader.services().tokens().parseToken(text, reader.viewer(), parameterName), reader);
+            SyncToken token = reader.services().tokens().parseToken(text, reader.viewer(), parameterName);
+            // A rollback lowers the token's positions, and the events that preceded it can return at any later
+            // position.
+            return isUpperEnd && token.kind() == SyncToken.Kind.ROLLED_BACK ? UNBOUNDED : fromSyncToken(token, reader);
         }
         Matcher matcher = SYNTAX.matcher(text);
         try {

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
@@ -54,6 +55,19 @@ final class MessageIndex {
     /** Returns a cache for the blocks of all rooms. */
     static SizedCache<MessageBlock> createCache() {
         return new SizedCache<>(CACHE_BYTES, MessageBlock::estimateRetainedBytes);
+    }
+
+    /** Stores the length of each log at the first start of a release that records every erasure of a local message. */
+    static void recordUpgradeLengths(KeyValueStore store, RoomRegistry rooms) {
+        byte[] doneKey = Table.ERASED_THREAD_ROOTS.createKey();
+        if (store.get(doneKey) == null) {
+            for (Room room : rooms.getRooms()) {
+                store.put(
+                        Table.ERASED_THREAD_ROOTS.createKey(room.getNumber()),
+                        new ByteWriter().writeInt(room.getLength()).toByteArray());
+            }
+            store.put(doneKey, new byte[0]);
+        }
     }
 
     static boolean isMessageType(String type) {
@@ -120,23 +134,30 @@ final class MessageIndex {
                 IntStream.of(findTargetPosition(redaction.getBody())).filter(position -> position >= 0));
     }
 
-    /** Stores which thread, if any, a local user's message marks as read, because erasure removes that from its content. */
+    /** Stores the thread of a local user's message and its flag {@code keeps_unread}, which erasure removes from its content. */
     void handleErasure(int position, EventBody formerBody) {
-        if (isMessageType(formerBody.type())
-                && Identifiers.isUserOfServer(formerBody.sender(), serverName)
-                && !UnreadCount.keepsUnread(formerBody)) {
-            int rootPosition = findThreadRoot(Relation.fromBody(formerBody));
+        if (isMessageType(formerBody.type()) && Identifiers.isUserOfServer(formerBody.sender(), serverName)) {
             store.put(
                     createErasedRootKey(position),
-                    new ByteWriter().writeInt(rootPosition).toByteArray());
+                    new ByteWriter()
+                            .writeInt(findThreadRoot(Relation.fromBody(formerBody)))
+                            .writeBoolean(UnreadCount.keepsUnread(formerBody))
+                            .toByteArray());
         }
     }
 
     /** Returns whether a local user's message marks nothing as read. That includes one that arrived without its content. */
     boolean keepsUnread(StoredEvent event) {
-        return event.getErasure() == null
-                ? UnreadCount.keepsUnread(event.getBody())
-                : store.get(createErasedRootKey(event.getPosition())) == null;
+        if (event.getErasure() == null) {
+            return UnreadCount.keepsUnread(event.getBody());
+        }
+        // Data format 5 or earlier stored no flag, and no record for a message of the main timeline.
+        byte[] stored = store.get(createErasedRootKey(event.getPosition()));
+        if (stored != null) {
+            return stored.length > Integer.BYTES && stored[Integer.BYTES] != 0;
+        }
+        byte[] upgradeLength = store.get(Table.ERASED_THREAD_ROOTS.createKey(room.getNumber()));
+        return upgradeLength == null || event.getPosition() >= ByteReader.getInt(upgradeLength, 0);
     }
 
     /** Discards the blocks of {@code positions}. */

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -215,6 +217,10 @@ final class SyncBatch {
             cursor = RoomCursor.START;
         }
         if (since.hasUnknownInvites() && hasEndedInvite(access, version) && !reader.isForgotten()) {
+            if (cursor == null && mayLackLaterJoin(reader)) {
+                pendingRooms.put(reader.getRoom().getNumber(), planned.progress);
+                return;
+            }
             endedInviteRoomIds.add(reader.getRoom().getId());
         }
         if (join == null) {
@@ -231,6 +237,13 @@ final class SyncBatch {
         } else {
             startRoom(planned, reader, join, version);
         }
+    }
+
+    /** Returns whether the user's member event precedes this boot, and recovery may still return a join that follows it. */
+    private boolean mayLackLaterJoin(RoomReader reader) {
+        return requireNonNull(reader.access().getMemberEvent()).getPosition()
+                        < services.tokens().getBoots().getStartLength(reader.getRoom())
+                && registry.mayLackEvents(reader.getRoom().getId());
     }
 
     /** Returns whether the user's member event ends an invite or a knock, and reached this disk after {@code version}. */
@@ -381,16 +394,32 @@ final class SyncBatch {
             }
         }
         if (since.hasUnknownInvites()) {
-            for (RoomGateway.EndedInvite invite : registry.listEndedInvites(user, endedInviteNumber)) {
-                endedInviteRoomIds.add(invite.roomId());
-                endedInviteNumber = invite.number() + 1;
-            }
+            readEndedRemoteInvites();
         }
         endedInviteRoomIds.addAll(response.invites.getEndedRoomIds());
         for (RoomId roomId : endedInviteRoomIds) {
             if (reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId)) {
                 closeRoom(roomId);
             }
+        }
+    }
+
+    /**
+     * A lost join may follow an invite that ended before this boot, so that end waits for the room's recovery. An end of this
+     * boot does not wait. It also skips the waiting ones, because a token has only one number.
+     */
+    private void readEndedRemoteInvites() {
+        boolean isWaiting = false;
+        for (RoomGateway.EndedInvite invite : registry.listEndedInvites(user, endedInviteNumber)) {
+            if (!invite.isSinceStart() && (isWaiting || registry.mayLackEvents(invite.roomId()))) {
+                isWaiting = true;
+                continue;
+            }
+            Room room = services.rooms().findRoom(invite.roomId());
+            if (room == null || !services.openReader(viewer, room).isForgotten()) {
+                endedInviteRoomIds.add(invite.roomId());
+            }
+            endedInviteNumber = invite.number() + 1;
         }
     }
 

@@ -51,6 +51,7 @@ final class SyncRegistry {
         this.userData = userData;
         this.workQueue = workQueue;
         changeLog = new ChangeLog(context.store(), context.rooms());
+        MessageIndex.recordUpgradeLengths(context.store(), context.rooms());
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
         context.rooms().addAppendListener(this::handleAppend);
         context.rooms()
@@ -170,6 +171,10 @@ final class SyncRegistry {
 
     List<RoomGateway.EndedInvite> listEndedInvites(SyncUser user, int startNumber) {
         return context.gateway().listEndedInvites(user.userId, startNumber);
+    }
+
+    boolean mayLackEvents(RoomId roomId) {
+        return context.gateway().getRecovery().mayLackEvents(roomId);
     }
 
     void handleAccountData(String userId, @Nullable RoomId roomId) {

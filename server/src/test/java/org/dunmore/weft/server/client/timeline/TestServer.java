@@ -25,6 +25,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.FakeOriginProbe;
 import org.dunmore.weft.server.client.FinishedRecovery;
@@ -51,6 +52,7 @@ final class TestServer implements TimeSource, CommitGate {
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
     Runnable beforeNextTasks = () -> {};
     List<RoomGateway.EndedInvite> endedInvites = List.of();
+    RecoveryGate recovery = new FinishedRecovery();
     KeyValueStore store;
     RoomRegistry rooms;
     TimelineApi api;
@@ -212,7 +214,7 @@ final class TestServer implements TimeSource, CommitGate {
                         endedInvites.stream()
                                 .filter(invite -> invite.number() >= (int) arguments[1])
                                 .toList();
-                    case "getRecovery" -> new FinishedRecovery();
+                    case "getRecovery" -> recovery;
                     case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
                     case "prepareSend" -> awaitDurable();
                     case "createProbe" -> {

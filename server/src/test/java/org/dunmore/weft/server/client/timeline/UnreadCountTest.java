@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,11 +60,34 @@ class UnreadCountTest extends TwoServerRoom {
         creator.sendTexts(room, "text", 5);
         byte[] content = TestServer.toJson("{'org.dunmore.weft.keeps_unread':%s}".formatted(keepsUnread));
         EventId own = alice.sendEvent(room, "m.room.message", null, content);
-        alice.redactEvent(room, own);
-        west.getRoom(room).eraseContent(west.getRoom(room).findPosition(own), null);
+        eraseOwnMessage(own);
         west.restartServer(west.store);
 
         assertUnreadCount(keepsUnread ? 5 : 0);
+    }
+
+    @Test
+    void upgradeKeepsTheEffectOfErasedAndUnerasedMessages() {
+        creator.sendTexts(room, "read", 5);
+        eraseOwnMessage(alice.sendText(room, "reply"));
+        creator.sendTexts(room, "unread", 3);
+        EventId queued = alice.sendEvent(
+                room, "m.room.message", null, TestServer.toJson("{'org.dunmore.weft.keeps_unread':true}"));
+        // Data format 5 has no entry for these messages.
+        west.store
+                .listKeys(Table.ERASED_THREAD_ROOTS.createKey(), Table.ERASED_THREAD_ROOTS.createKey(-1), 100)
+                .forEach(west.store::delete);
+        west.restartServer(west.store);
+        assertUnreadCount(3);
+
+        eraseOwnMessage(queued);
+        west.restartServer(west.store);
+        assertUnreadCount(3);
+    }
+
+    private void eraseOwnMessage(EventId eventId) {
+        alice.redactEvent(room, eventId);
+        west.getRoom(room).eraseContent(west.getRoom(room).findPosition(eventId), null);
     }
 
     @Test

@@ -1,0 +1,8 @@
+# A restore in a split reported a leave of a joined room
+
+- **Found by:** a reviewer of the recovery fixes.
+- **Symptom:** `/sync` had a joined room in `leave` until the heal, if an invite to it had ended before the backup.
+- **Cause:** A token whose list of invites is lost gets all recorded ends, but the disk lacked the later join.
+- **Fix:** An end from before the server's start waits while the room may lack events, for local and remote invites. Later ends do not wait, because a server that is down can keep that condition true for days. Forgotten rooms are skipped.
+- **Test:** `RolledBackTokenTest.inviteThatEndedBeforeTheBackupEndsNoLaterJoin` and `endOfARemoteInviteWaitsForTheRecoveryOnlyIfItPrecedesTheStart`; `EndedInviteTest`.
+- **Cost:** A client keeps an ended remote invite if the server restarts between that end and the client's next sync, and another invite ends before the recovery does. A token has one number for all ends, so the later one skips the earlier.
