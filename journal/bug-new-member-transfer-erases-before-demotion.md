@@ -34,4 +34,4 @@ anyone removes it and the event is redacted again. A removed origin that got the
 ## Not closed
 
 A source that lacks the demotion, such as a relay whose own transfer broke off, gives true evidence, and the origin erases ([unavoidable-limits.md](unavoidable-limits.md)).
-`RevocationRepairer` and `InviteRenewal` still use the count of pending events, which omits a new member's stream. They destroy nothing.
+`RevocationRepairer` and `InviteRenewal` omitted a new member's stream too, and now wait for it (`NewMemberBacklogTest`), but only for 20 and 30 s. They destroy nothing.

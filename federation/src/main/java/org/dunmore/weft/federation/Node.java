@@ -399,6 +399,12 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public boolean hasPendingEvents(RoomId roomId) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return replica != null && replica.hasPendingEvents();
+    }
+
+    @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
         RoomReplica replica = replicator.findReplica(roomId);
         return replica == null

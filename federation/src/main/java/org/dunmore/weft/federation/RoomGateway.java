@@ -84,6 +84,9 @@ public interface RoomGateway {
 
     RoomStatus getRoomStatus(RoomId roomId);
 
+    /** Returns whether any peer claims that events are on their way, also one whose join has not arrived. */
+    boolean hasPendingEvents(RoomId roomId);
+
     /** Asks the reachable member servers whether they hold an event, and counts those that do, this one included. */
     CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId);
 

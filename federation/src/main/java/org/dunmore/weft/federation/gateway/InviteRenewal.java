@@ -34,7 +34,7 @@ public final class InviteRenewal {
     private void scheduleAttempt(Room room, StateEvent invite, Runnable callback, long deadlineMillis) {
         context.scheduler().scheduleAction(context.scheduler().getNow() + RETRY_MILLIS, () -> {
             if (gateway.getRecovery().isRecovering(room.getId())
-                    || (gateway.getRoomStatus(room.getId()).pendingEventCount() > 0
+                    || (gateway.hasPendingEvents(room.getId())
                             && context.scheduler().getNow() < deadlineMillis)) {
                 scheduleAttempt(room, invite, callback, deadlineMillis);
             } else {

@@ -309,6 +309,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
                 link.isTreeEdge() ? link.getReportedLength() - local.room().getLength() : 0);
     }
 
+    /** Returns whether the peer is delivering a backlog, also if it is no member: its join may end that backlog. */
+    boolean isDeliveringBacklog() {
+        return isProgressing() && getPendingEventCount() > 0;
+    }
+
     /** Returns how many events the peer has sent or promised that are not yet stored. */
     private long getPendingEventCount() {
         return (long) backlogCount

@@ -176,6 +176,12 @@ public final class RoomReplica {
         return inboundStreams.getPendingEventCount(null);
     }
 
+    /** Returns whether events are on their way, also from a server whose join has not arrived. */
+    public boolean hasPendingEvents() {
+        return getPendingEventCount() > 0
+                || inboundStreams.listStreams().stream().anyMatch(InboundStream::isDeliveringBacklog);
+    }
+
     public boolean isLargeGapPending() {
         return (long) getPendingEventCount() * fetchScheduler.getEventBytes() >= GapSize.LARGE_BYTES;
     }

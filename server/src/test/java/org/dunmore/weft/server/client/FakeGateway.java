@@ -125,6 +125,11 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
+    public boolean hasPendingEvents(RoomId roomId) {
+        return pendingEventCount > 0;
+    }
+
+    @Override
     public RoomStatus getRoomStatus(RoomId roomId) {
         return new RoomStatus(List.of(), unreachableSince, pendingEventCount);
     }

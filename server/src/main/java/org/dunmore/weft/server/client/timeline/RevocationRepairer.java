@@ -101,8 +101,7 @@ final class RevocationRepairer {
         RoomGateway gateway = context.gateway();
         return context.commitGate().isStorageAvailable()
                 && !gateway.getRecovery().isRecovering(room.getId())
-                && (gateway.getRoomStatus(room.getId()).pendingEventCount() == 0
-                        || (hasTimedOut(room) && !hasLargeCatchUp()));
+                && (!gateway.hasPendingEvents(room.getId()) || (hasTimedOut(room) && !hasLargeCatchUp()));
     }
 
     private boolean hasTimedOut(Room room) {

@@ -216,6 +216,7 @@ final class TestServer implements TimeSource, CommitGate {
                                 .toList();
                     case "getRecovery" -> recovery;
                     case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
+                    case "hasPendingEvents" -> pendingEventCount > 0;
                     case "prepareSend" -> awaitDurable();
                     case "createProbe" -> {
                         probes.add(new FakeOriginProbe());
