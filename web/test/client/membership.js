@@ -136,7 +136,49 @@ test("the banner of an undelivered invite needs no member event of the invitee",
   await page.locator("#undelivered-invite", { hasText: "@zero:mistyped.test" }).waitFor();
 });
 
-test("a kick or a ban demotes a moderator, and one who has left can be demoted", async () => {
+test("a closed page reports a kick that an invite and its withdrawal have followed", async () => {
+  const [owner, user] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Missed", user);
+  const page = await pages.openRoom(user, "Missed");
+  await page.goto("about:blank");
+  for (const action of ["kick", "invite", "kick"]) await changeMembership(owner, roomId, action, user);
+  await page.goBack();
+  assert.match(await page.locator("#removal").innerText(), /removed you from/);
+});
+
+/** Runs `actions` on a moderator in a split, and returns the level of a user whom the other side has promoted. */
+async function moderateDuringPromotion(context, roomName, actions) {
+  const [owner, admin, moderator, remoteAdmin, promoted] = await pages.registerUsers(0, 0, 0, 1, 1);
+  const roomId = await owner.createRoom(roomName, admin, moderator, remoteAdmin, promoted);
+  const path = `/rooms/${roomId}/state/m.room.power_levels`;
+  const levels = await owner.callApi("GET", path);
+  Object.assign(levels.users, { [admin.id]: 100, [remoteAdmin.id]: 100, [moderator.id]: 50 });
+  await owner.callApi("PUT", path, levels);
+  await waitUntil("the levels arrive", async () => (await remoteAdmin.callApi("GET", path)).users[moderator.id]);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await promoteUser(remoteAdmin, roomId, promoted);
+  await remoteAdmin.sendText(roomId, "promoted");
+  const page = await pages.openRoom(admin, roomName);
+  await page.locator("#unreachable-summary").waitFor();
+  await clickButton(page, "People");
+  for (const action of actions) await confirmAction(findPerson(page, moderator), action);
+  pages.cluster.runCommand("heal");
+  await waitUntil("the heal ends", async () => (await owner.readBodies(roomId)).includes("promoted"));
+  return (await owner.callApi("GET", path)).users[promoted.id];
+}
+
+test("a ban and an unban of a moderator in a split keep the other side's promotion", async (context) => {
+  assert.equal(await moderateDuringPromotion(context, "Split ban", ["Ban", "Unban"]), 50);
+});
+
+test("a kick of a moderator in a split keeps the other side's promotion", {
+  todo: "the kick's demotion replaces concurrent power levels",
+}, async (context) => {
+  assert.equal(await moderateDuringPromotion(context, "Split kick", ["Kick"]), 50);
+});
+
+test("a kick or an unban demotes a moderator, and one who has left can be demoted", async () => {
   const [owner, kicked, banned, leaver] = await pages.registerUsers(0, 0, 0, 0);
   const roomId = await owner.createRoom("Rights", kicked, banned, leaver);
   for (const user of [kicked, banned, leaver]) await promoteUser(owner, roomId, user);
@@ -144,7 +186,8 @@ test("a kick or a ban demotes a moderator, and one who has left can be demoted",
   const page = await pages.openRoom(owner, "Rights");
   await clickButton(page, "People");
   assert.match(await confirmAction(findPerson(page, kicked), "Kick"), /ends their moderator rights/);
-  assert.match(await confirmAction(findPerson(page, banned), "Ban"), /ends their moderator rights/);
+  await confirmAction(findPerson(page, banned), "Ban");
+  assert.match(await confirmAction(findPerson(page, banned), "Unban"), /ends their moderator rights/);
   await confirmAction(findPerson(page, leaver), "Demote");
   const { users } = await owner.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`);
   assert.deepEqual(Object.keys(users), [owner.id]);

@@ -129,7 +129,7 @@ export class Room {
     }
     this.membersTask.isStale ||= isFirstUpdate || update.timeline?.limited === true;
     this.state.applyEvents(stateEvents);
-    if (section === "leave") this.#applyDeparture(events, previousMember);
+    if (section === "leave") this.#applyDeparture(events, previousMember, isFirstUpdate);
     this.section = section;
     this.state.applyRedactions(events);
     this.historicState.applyRedactions(events);
@@ -155,17 +155,36 @@ export class Room {
    * The state of a former room ends at the departure, but its timeline ends with the user's current member event.
    * @param {MatrixEvent[]} events
    * @param {MatrixEvent | undefined} previous the user's member event before this update
+   * @param {boolean} isPreviousCached whether a restore of the server may have reused the arrival index of `previous`
    */
-  #applyDeparture(events, previous) {
-    this.state.applyEvents(events.filter((event) => event.type === MEMBER_TYPE && event.state_key === ownUserId));
+  #applyDeparture(events, previous, isPreviousCached) {
+    const ownEvents = events.filter((event) => event.type === MEMBER_TYPE && event.state_key === ownUserId);
+    const departure = this.getOwnMemberEvent();
+    this.state.applyEvents(ownEvents);
     const member = this.getOwnMemberEvent();
     if (!member || !previous || member.event_id === previous.event_id) return;
-    // An event that arrived before the join, or that ends the invite, does not follow the join. Nor does a synthetic one.
+    if (previous.content.membership !== "join") {
+      this.isJoinCanceled &&= getArrivalIndex(member) < 0;
+      return;
+    }
+    /**
+     * A synthetic event has no arrival index, and follows nothing.
+     * @param {MatrixEvent} event
+     */
+    const followsJoin = (event) =>
+      getArrivalIndex(event) >= 0 &&
+      (getArrivalIndex(event) > getArrivalIndex(previous) ||
+        (isPreviousCached && event.origin_server_ts > previous.origin_server_ts));
+    const removal = [departure, ...ownEvents].findLast(
+      (event) =>
+        event?.content.membership !== "join" &&
+        event?.unsigned?.prev_content?.membership === "join" &&
+        followsJoin(event),
+    );
+    // The withdrawal of an invite cancels the join only if nothing has ended that join before.
     const endsInvite = member.sender !== ownUserId && member.unsigned?.prev_content?.membership === "invite";
-    this.isJoinCanceled =
-      previous.content.membership === "join"
-        ? endsInvite || getArrivalIndex(member) < getArrivalIndex(previous)
-        : this.isJoinCanceled && getArrivalIndex(member) < 0;
+    this.isJoinCanceled = !followsJoin(member) || (endsInvite && !removal);
+    if (endsInvite && removal && member.content.membership === "leave") this.state.applyEvents([removal]);
   }
 
   /**

@@ -25,18 +25,28 @@ export function renderUserActions(room, userId) {
   const canBan = outranksTarget && state.hasPower(ownUserId, "ban");
   const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
   const isModerator = state.hasPower(userId, "ban");
-  /** @param {"kick" | "unban"} change */
+  const isSplit = room.network.status?.unreachable.some(({ invited }) => !invited) ?? false;
+  /** @param {"kick" | "ban" | "unban"} change */
   const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
-  /** @param {"kick" | "ban"} change */
-  const createRemoval = (change) => ({
-    warning: isModerator ? getText(canSetPower ? "kickEndsRights" : "kickKeepsRights") : undefined,
-    asksReason: true,
-    action: async (/** @type {string} */ reason) => {
-      // A power level outlasts a kick or a ban, and would apply again after a join.
-      if (isModerator && canSetPower) await setModerator(room, userId, false);
-      await changeMembership(room, change, userId, reason);
-    },
-  });
+  // Power levels are one event, which replaces a concurrent one from the other side of a split.
+  const splitWarning = isSplit ? getText("rightsInSplit") : "";
+  /**
+   * A power level outlasts a kick or a ban, and would apply again after a join. A banned user cannot join, so the unban demotes.
+   * @param {"kick" | "unban"} change
+   * @returns {Pick<Confirmation, "warning" | "action">}
+   */
+  const createDemotingAction = (change) => {
+    if (!isModerator) return { action: createAction(change) };
+    if (!canSetPower) return { warning: getText("kickKeepsRights"), action: createAction(change) };
+    if (isSplit && change === "unban") return { warning: getText("unbanKeepsRights"), action: createAction(change) };
+    return {
+      warning: `${getText("kickEndsRights")} ${splitWarning}`,
+      action: async (reason) => {
+        await setModerator(room, userId, false);
+        await changeMembership(room, change, userId, reason);
+      },
+    };
+  };
   return renderButtons(room, userId, [
     canSetPower &&
       !isModerator &&
@@ -44,13 +54,14 @@ export function renderUserActions(room, userId) {
       membership === "join" && {
         label: "promote",
         questionKey: "confirmPromote",
+        warning: splitWarning,
         action: () => setModerator(room, userId, true),
       },
     canSetPower &&
       isModerator && {
         label: "demote",
         questionKey: "confirmDemote",
-        warning: isOwn && state.isLastModerator() ? getText("lastModerator") : undefined,
+        warning: isOwn && state.isLastModerator() ? getText("lastModerator") : splitWarning,
         action: () => setModerator(room, userId, false),
       },
     canKick &&
@@ -59,9 +70,21 @@ export function renderUserActions(room, userId) {
         questionKey: "confirmWithdraw",
         action: createAction("kick"),
       },
-    canKick && membership === "join" && { label: "kick", questionKey: "confirmKick", ...createRemoval("kick") },
-    canBan && membership !== "ban" && { label: "ban", questionKey: "confirmBan", ...createRemoval("ban") },
-    canBan && membership === "ban" && { label: "unban", questionKey: "confirmUnban", action: createAction("unban") },
+    canKick &&
+      membership === "join" && {
+        label: "kick",
+        questionKey: "confirmKick",
+        asksReason: true,
+        ...createDemotingAction("kick"),
+      },
+    canBan &&
+      membership !== "ban" && {
+        label: "ban",
+        questionKey: "confirmBan",
+        asksReason: true,
+        action: createAction("ban"),
+      },
+    canBan && membership === "ban" && { label: "unban", questionKey: "confirmUnban", ...createDemotingAction("unban") },
     ...(canBan ? listSealActions(room, "user", userId) : []),
   ]);
 }
