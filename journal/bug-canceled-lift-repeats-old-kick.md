@@ -4,7 +4,7 @@
 
 **Cause.** A lift did not count if its sender had any concurrent demotion, also one that permits the lift, so that the replay had accepted it.
 
-**Fix.** A lift in the current lineage always counts.
+**Fix.** A lift in the current lineage counts, [unless a repair kept it there](bug-banned-admin-lifts-demotion.md).
 
 **Test.** `RepairAfterHealTest`.
 

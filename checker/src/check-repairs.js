@@ -75,6 +75,51 @@ function listLifts(room, { revocation, setsValue }, events) {
   );
 }
 
+/** The level that the sender of `grant` needed to give `userId` its value. @param {Room} room @param {StateEvent} grant @param {StateEvent | undefined} levelsEvent @param {string} [userId] */
+function getRequiredLevel(room, { type, content }, levelsEvent, userId = "") {
+  const levels = levelsEvent?.content;
+  if (type !== POWER_LEVELS) return content.membership === "invite" ? (levels?.invite ?? 0) : (levels?.ban ?? 50);
+  const grantedLevel = room.stateGraph.rules?.getUserLevel(content, userId) ?? 0;
+  return Math.max(grantedLevel, levels?.events?.[POWER_LEVELS] ?? levels?.state_default ?? 50);
+}
+
+/**
+ * Whether the sender of `grant`, or of an event of its promotion chain, has a concurrent revocation that is in the past of
+ * `repair` and outside that of `grant`. An own member event needs no level, and so has no chain.
+ * @param {Room} room @param {Revocations} revocations @param {StateEvent} repair @param {StateEvent} grant @param {string} [userId]
+ */
+function hasRevokedSource(room, revocations, repair, grant, userId) {
+  const { type, replaced, sender, stateKey, id } = grant;
+  const { frontierAfter } = /** @type {import("./room.js").RoomEvent} */ (room.eventsById.get(id));
+  const levelsEvent = type === POWER_LEVELS ? replaced : room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
+  const level = getRequiredLevel(room, grant, levelsEvent, userId);
+  const chain = type === MEMBER && sender === stateKey ? [] : listPromotionChain(room, levelsEvent, sender, level);
+  return [grant, ...chain].some((source) =>
+    revocations.listForStateEvent(source).some((other) => repair.hasAncestor(other) && !grant.hasAncestor(other)),
+  );
+}
+
+/**
+ * Whether an uncontested revocation of its sender has removed `lift` from the lineage of `current`, or a repair has kept it there.
+ * @param {Room} room @param {Revocations} revocations @param {StateEvent[]} keyEvents @param {StateEvent} lift @param {StateEvent | undefined} current
+ */
+function isCanceledLift(room, revocations, keyEvents, lift, current) {
+  if (lift.type === MEMBER && lift.sender === lift.stateKey) return false;
+  /** @param {StateEvent} repair */
+  const copiesLift = (repair) => {
+    if (!repair.hasAncestor(lift) || !current?.hasInLineage(repair)) return false;
+    const repairedId = findRepairedId(room, repair);
+    return keyEvents.some((event) => event.id === repairedId && !event.hasAncestor(lift));
+  };
+  return revocations
+    .listForStateEvent(lift)
+    .filter((other) => revocations.listForStateEvent(other).length === 0)
+    .some(
+      (other) =>
+        !current?.hasInLineage(lift) || keyEvents.some((event) => !event.hasAncestor(other) && copiesLift(event)),
+    );
+}
+
 /**
  * Whether `repair` changes more than its revocation, a restored grant or a withdrawn one explains.
  * @param {Room} room @param {Revocations} revocations @param {StateEvent[]} pastEvents @param {Restriction[]} restrictions @param {StateEvent} repair
@@ -104,12 +149,7 @@ function hasUnexplainedContent(room, revocations, pastEvents, restrictions, repa
         : isTarget && changes.some((event) => hasLevel(event) || getLevel(event) === level);
     const isWithdrawn =
       level < getLevel(replaced) &&
-      changes.some((event) => {
-        const levels = event.replaced?.content;
-        const requiredLevel = Math.max(getLevel(event), levels?.events?.[POWER_LEVELS] ?? levels?.state_default ?? 50);
-        const sources = [event, ...listPromotionChain(room, event.replaced, event.sender, requiredLevel)];
-        return hasLevel(event.replaced) && sources.some((source) => revocations.listForStateEvent(source).length > 0);
-      });
+      changes.some((event) => hasLevel(event.replaced) && hasRevokedSource(room, revocations, repair, event, userId));
     return !isRepeated && !isWithdrawn;
   });
 }
@@ -124,21 +164,13 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
   }
   /** @param {StateEvent} event */
   const isContested = (event) => revocations.listForStateEvent(event).some((other) => repair.hasAncestor(other));
-  /** A repair may withdraw a grant whose sender's promotion is canceled. @param {StateEvent} lift */
-  const hasContestedPromotion = ({ type, replaced, sender, id }) => {
-    const { frontierAfter } = /** @type {import("./room.js").RoomEvent} */ (room.eventsById.get(id));
-    const levelsEvent =
-      type === POWER_LEVELS ? replaced : room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
-    const level = room.stateGraph.rules?.getUserLevel(levelsEvent?.content, sender) ?? 0;
-    return listPromotionChain(room, levelsEvent, sender, level).some(isContested);
-  };
   const pastEvents = keyEvents.filter((event) => repair.hasAncestor(event));
   for (const restriction of restrictions) {
-    const { getValue } = restriction;
+    const { getValue, demotedUser } = restriction;
     if (getValue(repair) >= getValue(repair.replaced)) continue;
     if (isContested(revocation)) return "acts for a sender with a concurrent revocation";
     const lifts = listLifts(room, restriction, pastEvents).filter((lift) => getValue(lift) > getValue(repair));
-    if (lifts.some((lift) => !isContested(lift) && !hasContestedPromotion(lift))) {
+    if (lifts.some((lift) => !hasRevokedSource(room, revocations, repair, lift, demotedUser))) {
       return "undoes an unban, a rejoin or a promotion that follows the revocation";
     }
   }
@@ -205,8 +237,10 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
     const isRemoval = demotedUser !== undefined && revocation.content.users?.[demotedUser] === undefined;
     if (isRemoval && getValue(current) <= (current?.content.users_default ?? 0)) continue;
     const keyEvents = eventsByKey.get(revocation.keyIndex) ?? [];
-    if (listLifts(room, restriction, keyEvents).some((lift) => getValue(lift) >= getValue(current))) continue;
-    if (possibleModeration[room.index].revocations.listForStateEvent(revocation).length > 0) continue;
+    const { revocations } = possibleModeration[room.index];
+    const lifts = listLifts(room, restriction, keyEvents).filter((lift) => getValue(lift) >= getValue(current));
+    if (lifts.some((lift) => !isCanceledLift(room, revocations, keyEvents, lift, current))) continue;
+    if (revocations.listForStateEvent(revocation).length > 0) continue;
     if (
       keyEvents.filter((event) => findRepairedId(room, event) === revocation.id).length >= MAX_UNDELAYED_REPAIRS ||
       (restriction.demotedUser !== undefined && awaitsConfirmation(replica, revocation, current))

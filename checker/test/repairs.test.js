@@ -122,6 +122,63 @@ test("invalid_repair: a repair promotes a user who has stepped down", async () =
   assert.deepEqual(checks, ["invalid_repair"]);
 });
 
+const PROMOTER = "@promoter:s1";
+
+/** Returns the violation counts of a room in which PROMOTER has level 100 too. */
+async function countViolations(roomVersion, levels, addEvents) {
+  const builder = new RoomBuilder(2);
+  const users = { ...LEVELS, [PROMOTER]: 100, ...levels };
+  const setup = builder.addSetup(CREATOR, users, [ADMINISTRATOR, MODERATOR, MEMBER, PROMOTER], roomVersion);
+  const addLevels = (sender, changes, fields) =>
+    builder.addState(sender, "m.room.power_levels", "", { users: { ...users, ...changes } }, fields);
+  addEvents(builder, addLevels, setup.at(-1));
+  const record = createEmptyRecord(builder);
+  record.exports["0-0"] = builder.createExport();
+  const counts = (await withRunDirectory(record, checkRun)).violation_counts;
+  assert.equal(counts.verdict, undefined);
+  return counts;
+}
+
+for (const roomVersion of ["12", RANKED_VERSION]) {
+  for (const [levelBefore, expectedCount] of [
+    [50, 1],
+    [0, undefined],
+  ]) {
+    test(`invalid_repair: a repair undoes an unban by a user whom a banned user raised from ${levelBefore} (${roomVersion})`, async () => {
+      const counts = await countViolations(roomVersion, { [MODERATOR]: levelBefore }, (builder, addLevels) => {
+        const ban = builder.addMember(ADMINISTRATOR, MEMBER, "ban");
+        addLevels(PROMOTER, { [MODERATOR]: 60 });
+        const unban = builder.addMember(MODERATOR, MEMBER, "leave");
+        builder.addMerge(0, [unban, builder.addMember(CREATOR, PROMOTER, "ban", { cites: [ban] })]);
+        builder.addRepair(ADMINISTRATOR, ban, ban.content);
+      });
+      assert.equal(counts.invalid_repair, expectedCount);
+    });
+  }
+
+  test(`revocation_lost: a banned user's promotion lifts no demotion (${roomVersion})`, async () => {
+    const counts = await countViolations(roomVersion, { [MEMBER]: 100 }, (builder, addLevels, start) => {
+      const demotion = addLevels(ADMINISTRATOR, { [MODERATOR]: 0 });
+      const edit = addLevels(MEMBER, { "@other:s1": -1 }, { cites: [start] });
+      builder.addMerge(1, [demotion, edit]);
+      const lift = addLevels(PROMOTER, { [MODERATOR]: 60 });
+      builder.addMerge(0, [lift, builder.addMember(CREATOR, PROMOTER, "ban", { cites: [demotion] })]);
+    });
+    assert.equal(counts.revocation_lost, 1);
+  });
+}
+
+test("invalid_repair: a repair undoes an unban that follows the revocation of its sender's promoter", async () => {
+  const counts = await countViolations("12", { [MODERATOR]: 0 }, (builder, addLevels) => {
+    const ban = builder.addMember(ADMINISTRATOR, MEMBER, "ban");
+    const demotion = addLevels(CREATOR, { [PROMOTER]: 99 });
+    builder.addMerge(0, [demotion, addLevels(PROMOTER, { [MODERATOR]: 50, [PROMOTER]: 99 }, { cites: [ban] })]);
+    builder.addMember(MODERATOR, MEMBER, "leave");
+    builder.addRepair(ADMINISTRATOR, ban, ban.content);
+  });
+  assert.equal(counts.invalid_repair, 1);
+});
+
 const UNEXPLAINED_CHANGES = {
   "promotes a user": ({ users }) => ({ users: { ...users, "@stranger:s1": 99 } }),
   "demotes another user": ({ users }) => ({ users: { ...users, [MODERATOR]: 0 } }),

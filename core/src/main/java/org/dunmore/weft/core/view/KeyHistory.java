@@ -26,6 +26,9 @@ final class KeyHistory {
 
     private record RepairKey(String sender, EventId revocationId) {}
 
+    /** Limits the repairs that are examined for a lift with a revoked source, because a hostile server can forge them. */
+    private static final int MAX_REPAIRS_PER_LIFT = 256;
+
     private final RoomView view;
     private final Room room;
     private final RevocationKind kind;
@@ -129,6 +132,14 @@ final class KeyHistory {
         return maxValue;
     }
 
+    /** Returns the valid lifts of {@code revocation} that set {@code value} for {@code target}. */
+    Stream<StateEvent> streamLifts(StateEvent revocation, String target, long value) {
+        BranchIndex choices = choicesByTarget.getOrDefault(target, defaultChanges);
+        return choices.getBranches().stream()
+                .flatMap(branch -> branch.stream().skip(choices.countNonDescendants(branch, revocation)))
+                .filter(event -> kind.getValue(room, event, target) == value && isValidLift(event, target));
+    }
+
     Stream<Grant> streamConcurrentGrants(StateEvent repair) {
         return grantEvents.streamConcurrentEvents(repair).flatMap(this::streamGrants);
     }
@@ -194,6 +205,7 @@ final class KeyHistory {
         EventId revocationId = view.getRevocations().getRepairEvents().findRevocationId(event);
         if (revocationId != null) {
             repairs.add(event);
+            suffixMaxima = new IdentityHashMap<>(1);
             if (isLocal) {
                 repairsByRevocation
                         .computeIfAbsent(new RepairKey(event.getSender(), revocationId), _ -> new ArrayList<>(1))
@@ -251,11 +263,38 @@ final class KeyHistory {
 
     private boolean isValidLift(StateEvent event, String target) {
         RightRevocations revocations = view.getRevocations();
+        Grant lift = new Grant(event, target);
         // A repair of a kick is itself a revocation that is concurrent with the target's rejoin.
         return kind.setsValue(room, event, target)
                 && (event.getSender().equals(target)
-                        || revocations.isInCurrentLineage(event)
-                        || !revocations.isCanceled(room.getEvent(event.getPosition())));
+                        || !hasRevokedSource(
+                                lift,
+                                (source, revocation) -> revocations.isEffective(revocation)
+                                        && (!revocations.isInCurrentLineage(event)
+                                                || isKeptByRepair(source, revocation)
+                                                || isWithdrawn(lift))));
+    }
+
+    /** Returns whether a repair, and no user's event, may have kept the replay from canceling {@code source}. */
+    private boolean isKeptByRepair(StateEvent source, StateEvent revocation) {
+        RightRevocations revocations = view.getRevocations();
+        return revocations
+                .getPromotions()
+                .streamRepairsBetween(source, revocation)
+                .limit(MAX_REPAIRS_PER_LIFT)
+                .anyMatch(repair -> !revocations.getRepairEvents().hasRevocationAfter(repair, source));
+    }
+
+    /** Returns whether a repair in the current lineage lowered the value that {@code lift} had set. */
+    private boolean isWithdrawn(Grant lift) {
+        StateEvent current = room.getCurrentState().get(lift.event.getType(), lift.event.getStateKey());
+        RepairEvents repairEvents = view.getRevocations().getRepairEvents();
+        long value = kind.getValue(room, lift.event, lift.target);
+        return repairEvents
+                .streamRepairsAfter(current, lift.event)
+                .limit(MAX_REPAIRS_PER_LIFT)
+                .anyMatch(repair -> kind.getValue(room, repair.getReplacedEvent(), lift.target) == value
+                        && kind.getValue(room, repair, lift.target) < value);
     }
 
     private boolean isCanceled(Grant grant) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -59,9 +60,10 @@ final class LocalRevocation {
     /** Returns the values that a repair should set, by target, if {@code current} is the current event of the key. */
     Map<String, Long> computeValues(@Nullable StateEvent current) {
         Map<String, Long> values = new TreeMap<>();
-        if (current != null && history.listRepairs(revocation).stream().anyMatch(current::hasInLineage)) {
+        if (current != null && hasRepairInLineage(current)) {
             streamOverwrittenGrants(current).forEach(grant -> values.merge(grant.target(), getValue(grant), Math::max));
-            values.putAll(computeWithdrawnValues(current));
+            values.putAll(streamWithdrawnGrants(current)
+                    .collect(Collectors.toMap(Grant::target, this::getValueBefore, Math::min)));
             return values;
         }
         for (String target : targets) {
@@ -120,7 +122,31 @@ final class LocalRevocation {
     }
 
     EventBody createRepair(Map<String, Long> values, @Nullable StateEvent current) {
-        return RepairEvents.createBody(revocation, current, kind.createContent(view, revocation, values));
+        return RepairEvents.createBody(
+                revocation,
+                current,
+                kind.createContent(view, revocation, values, (target, value) -> isExplicit(target, value, current)));
+    }
+
+    /** Returns whether an event whose value the repair repeats has an entry for {@code target} with {@code value}. */
+    private boolean isExplicit(String target, long value, @Nullable StateEvent current) {
+        Predicate<@Nullable StateEvent> hasEntry =
+                event -> !kind.followsDefault(room, event, target) && kind.getValue(room, event, target) == value;
+        if (hasEntry.test(revocation)) {
+            return true;
+        }
+        if (current == null || !hasRepairInLineage(current)) {
+            return history.streamLifts(revocation, target, value).anyMatch(hasEntry);
+        }
+        return streamOverwrittenGrants(current)
+                        .anyMatch(grant -> grant.target().equals(target) && hasEntry.test(grant.event()))
+                || streamWithdrawnGrants(current)
+                        .anyMatch(grant -> grant.target().equals(target)
+                                && hasEntry.test(grant.event().getReplacedEvent()));
+    }
+
+    private boolean hasRepairInLineage(StateEvent current) {
+        return history.listRepairs(revocation).stream().anyMatch(current::hasInLineage);
     }
 
     /** The sender of a grant must still have the level, because a repair may have canceled that sender's promotion. */
@@ -136,15 +162,12 @@ final class LocalRevocation {
     }
 
     /** A repair has another sender than the grant that it copied or restored, so the replay does not cancel it with that. */
-    private Map<String, Long> computeWithdrawnValues(StateEvent current) {
-        Map<String, Long> values = new TreeMap<>();
-        history.streamCanceledGrants()
+    private Stream<Grant> streamWithdrawnGrants(StateEvent current) {
+        return history.streamCanceledGrants()
                 .filter(grant -> kind.getValue(room, current, grant.target()) > getValueBefore(grant)
                         && history.listRepairs(revocation).stream().anyMatch(repair -> preservesGrant(repair, grant)))
                 .limit(MAX_GRANTS)
-                .filter(grant -> !history.hasOtherGrant(grant, kind.getValue(room, current, grant.target())))
-                .forEach(grant -> values.merge(grant.target(), getValueBefore(grant), Math::min));
-        return values;
+                .filter(grant -> !history.hasOtherGrant(grant, kind.getValue(room, current, grant.target())));
     }
 
     /**

@@ -1,6 +1,8 @@
 package org.dunmore.weft.core.view;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  * a repair has copied the levels under another sender.
  */
 final class Promotions {
-    private record LevelQuery(StateEvent levelsEvent, String userId) {}
+    private record LevelQuery(StateEvent levelsEvent, String userId, long level) {}
 
     /** About 1 MiB. */
     private static final int MAX_CACHED_QUERIES = 16_384;
 
+    /** A search caches its result for every event at this distance, so that searches from older events are short too. */
+    private static final int CHECKPOINT_INTERVAL = 64;
+
     private final Room room;
     private final RightRevocations revocations;
-    private final Map<LevelQuery, Optional<StateEvent>> lastChanges = new HashMap<>();
+    private final Map<LevelQuery, Optional<StateEvent>> cachedPromotions = new HashMap<>();
 
     Promotions(Room room, RightRevocations revocations) {
         this.room = room;
@@ -63,52 +68,51 @@ final class Promotions {
                 && hasRevokedPromotion(
                         redaction,
                         levels.getRedactLevel(),
-                        (promotion, revocation) ->
-                                revocations.isEffective(revocation) && hasRepairBetween(promotion, revocation));
+                        (promotion, revocation) -> revocations.isEffective(revocation)
+                                && streamRepairsBetween(promotion, revocation)
+                                        .findAny()
+                                        .isPresent());
     }
 
-    /** Returns whether the current lineage has a repair with {@code promotion} in its past, and without {@code revocation}. */
-    private boolean hasRepairBetween(StateEvent promotion, StateEvent revocation) {
-        StateGraph graph = room.getStateGraph();
-        StateEvent current = room.getCurrentState().get(EventTypes.POWER_LEVELS, "");
-        return current != null
-                && Stream.iterate(
-                                current.skipInLineage(
-                                        event -> graph.includesEvent(event.getFrontierAfter(), revocation)),
-                                event -> event != null && graph.includesEvent(event.getFrontierBefore(), promotion),
-                                StateEvent::getReplacedEvent)
-                        .anyMatch(event -> revocations.getRepairEvents().findRevocationId(event) != null);
+    /** Returns the repairs in the current lineage of the key of {@code grant} that have it in their past, and not {@code revocation}. */
+    Stream<StateEvent> streamRepairsBetween(StateEvent grant, StateEvent revocation) {
+        StateEvent current = room.getCurrentState().get(grant.getType(), grant.getStateKey());
+        StateEvent newest = current == null
+                ? null
+                : current.skipInLineage(
+                        event -> room.getStateGraph().includesEvent(event.getFrontierAfter(), revocation));
+        return revocations.getRepairEvents().streamRepairsAfter(newest, grant);
     }
 
     /** Returns the newest event in the lineage of {@code levelsEvent} that raised a user from below {@code level}. */
     private @Nullable StateEvent findPromotion(@Nullable StateEvent levelsEvent, String userId, long level) {
-        StateEvent change = findLastChange(levelsEvent, userId);
-        while (change != null
-                && (getLevel(change.getReplacedEvent(), userId) >= level || getLevel(change, userId) < level)) {
-            change = findLastChange(change.getReplacedEvent(), userId);
-        }
-        return change;
-    }
-
-    private @Nullable StateEvent findLastChange(@Nullable StateEvent levelsEvent, String userId) {
-        long level = getLevel(levelsEvent, userId);
-        if (levelsEvent == null || level == PowerLevels.INFINITE) {
+        if (getLevel(levelsEvent, userId) == PowerLevels.INFINITE) {
             return null;
         }
-        StateEvent event = levelsEvent;
-        while (event != null
-                && !lastChanges.containsKey(new LevelQuery(event, userId))
-                && getLevel(event.getReplacedEvent(), userId) == level) {
-            event = event.getReplacedEvent();
+        List<LevelQuery> checkpoints = new ArrayList<>();
+        Optional<StateEvent> promotion = Optional.empty();
+        int distance = 0;
+        for (StateEvent event = levelsEvent; event != null; event = event.getReplacedEvent()) {
+            LevelQuery query = new LevelQuery(event, userId, level);
+            if (distance++ % CHECKPOINT_INTERVAL == 0) {
+                checkpoints.add(query);
+            }
+            if (cachedPromotions.containsKey(query)) {
+                promotion = cachedPromotions.get(query);
+                break;
+            }
+            if (getLevel(event, userId) >= level && getLevel(event.getReplacedEvent(), userId) < level) {
+                promotion = Optional.of(event);
+                break;
+            }
         }
-        Optional<StateEvent> change = event == null
-                ? Optional.empty()
-                : lastChanges.getOrDefault(new LevelQuery(event, userId), Optional.of(event));
-        if (lastChanges.size() == MAX_CACHED_QUERIES) {
-            lastChanges.clear();
+        if (cachedPromotions.size() + checkpoints.size() > MAX_CACHED_QUERIES) {
+            cachedPromotions.clear();
         }
-        lastChanges.put(new LevelQuery(levelsEvent, userId), change);
-        return change.orElse(null);
+        for (LevelQuery checkpoint : checkpoints) {
+            cachedPromotions.put(checkpoint, promotion);
+        }
+        return promotion.orElse(null);
     }
 
     private long getLevel(@Nullable StateEvent levelsEvent, String userId) {

@@ -2,14 +2,19 @@ package org.dunmore.weft.core.view;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,6 +36,9 @@ final class RepairEvents {
 
     /** Each content is read once, because every evaluation of a redaction asks about the same events. */
     private final Map<StateEvent, Optional<EventId>> revocationIds = new HashMap<>();
+
+    /** Maps an event that is no repair to an older one of its lineage, or to null, such that no repair is between them. */
+    private final Map<StateEvent, @Nullable StateEvent> skipTargets = new HashMap<>();
 
     RepairEvents(Room room) {
         this.room = room;
@@ -79,6 +87,41 @@ final class RepairEvents {
                         && revocation.getSender().equals(event.getSender())
                 ? revocation
                 : null;
+    }
+
+    /** Returns the repairs in the lineage of {@code newest} that have {@code ancestor} in their past, newest first. */
+    Stream<StateEvent> streamRepairsAfter(@Nullable StateEvent newest, StateEvent ancestor) {
+        return Stream.iterate(
+                findRepairAfter(newest, ancestor),
+                Objects::nonNull,
+                repair -> findRepairAfter(repair.getReplacedEvent(), ancestor));
+    }
+
+    private @Nullable StateEvent findRepairAfter(@Nullable StateEvent newest, StateEvent ancestor) {
+        List<StateEvent> path = new ArrayList<>();
+        StateEvent event = newest;
+        while (event != null && descendsFrom(event, ancestor) && findRevocationId(event) == null) {
+            path.add(event);
+            event = skipTargets.getOrDefault(event, event.getReplacedEvent());
+        }
+        for (StateEvent skipped : path) {
+            skipTargets.put(skipped, event);
+        }
+        return event != null && descendsFrom(event, ancestor) ? event : null;
+    }
+
+    /** Returns whether the revocation that {@code repair} names is stored, and has {@code ancestor} in its past. */
+    boolean hasRevocationAfter(StateEvent repair, StateEvent ancestor) {
+        EventId revocationId = findRevocationId(repair);
+        int position = revocationId == null ? -1 : room.findPosition(revocationId);
+        StoredEvent revocation = position < 0 ? null : room.getEvent(position);
+        return revocation != null
+                && revocation.isAccepted()
+                && room.getStateGraph().includesEvent(revocation.getFrontierBefore(), ancestor);
+    }
+
+    private boolean descendsFrom(StateEvent event, StateEvent ancestor) {
+        return room.getStateGraph().includesEvent(event.getFrontierBefore(), ancestor);
     }
 
     private Optional<EventId> readMarker(StateEvent event) {

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.Json;
@@ -26,7 +27,8 @@ enum RevocationKind {
         }
 
         @Override
-        ObjectNode createContent(RoomView view, StateEvent revocation, Map<String, Long> values) {
+        ObjectNode createContent(
+                RoomView view, StateEvent revocation, Map<String, Long> values, BiPredicate<String, Long> isExplicit) {
             return Json.MAPPER.createObjectNode().put("membership", values.containsValue(DENIED) ? "ban" : "leave");
         }
     },
@@ -43,7 +45,13 @@ enum RevocationKind {
         }
 
         @Override
-        ObjectNode createContent(RoomView view, StateEvent revocation, Map<String, Long> values) {
+        long getRequiredLevel(Room room, StateEvent grant, String target) {
+            return room.getState(grant.getFrontierBefore()).getPowerLevels().getInviteLevel();
+        }
+
+        @Override
+        ObjectNode createContent(
+                RoomView view, StateEvent revocation, Map<String, Long> values, BiPredicate<String, Long> isExplicit) {
             return Json.MAPPER.createObjectNode().put("membership", "leave");
         }
     },
@@ -63,7 +71,8 @@ enum RevocationKind {
         }
 
         @Override
-        ObjectNode createContent(RoomView view, StateEvent revocation, Map<String, Long> values) {
+        ObjectNode createContent(
+                RoomView view, StateEvent revocation, Map<String, Long> values, BiPredicate<String, Long> isExplicit) {
             ObjectNode content = Json.MAPPER.createObjectNode().put(Seals.SEALED, !values.containsValue(PERMITTED));
             StateEvent ignoredEvent = Seals.findIgnoredEvent(view.getRoom(), revocation);
             return ignoredEvent != null && values.containsValue(PARTLY_DENIED)
@@ -135,7 +144,8 @@ enum RevocationKind {
         }
 
         @Override
-        ObjectNode createContent(RoomView view, StateEvent revocation, Map<String, Long> values) {
+        ObjectNode createContent(
+                RoomView view, StateEvent revocation, Map<String, Long> values, BiPredicate<String, Long> isExplicit) {
             StateEvent current = view.getRoom().getCurrentState().get(EventTypes.POWER_LEVELS, "");
             ShownEvent shown =
                     view.showContent((current == null ? revocation : current).getPosition(), view.createDependencies());
@@ -148,9 +158,7 @@ enum RevocationKind {
             long defaultLevel =
                     view.getRoom().getCurrentState().getPowerLevels().getDefaultUserLevel();
             values.forEach((target, level) -> {
-                boolean isExplicit = !followsDefault(view.getRoom(), revocation, target)
-                        && getValue(view.getRoom(), revocation, target) == level;
-                if (level == defaultLevel && !isExplicit) {
+                if (level == defaultLevel && !isExplicit.test(target, level)) {
                     users.remove(target);
                 } else {
                     users.put(target, level);
@@ -185,8 +193,13 @@ enum RevocationKind {
     /** Returns the value of {@code target} in a state that has {@code event}, or no event, at this kind's key. */
     abstract long getValue(Room room, @Nullable StateEvent event, String target);
 
-    /** Returns content that sets {@code values}, by target. It omits a reason, whose copy would survive an erasure. */
-    abstract ObjectNode createContent(RoomView view, StateEvent revocation, Map<String, Long> values);
+    /**
+     * Returns content that sets {@code values}, by target. It omits a reason, whose copy would survive an erasure.
+     *
+     * @param isExplicit whether a target keeps an entry with a value that equals {@code users_default}
+     */
+    abstract ObjectNode createContent(
+            RoomView view, StateEvent revocation, Map<String, Long> values, BiPredicate<String, Long> isExplicit);
 
     /** Returns the targets whose values {@code event} may set. */
     List<String> listTargets(Room room, StateEvent event) {

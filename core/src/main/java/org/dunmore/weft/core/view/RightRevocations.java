@@ -52,6 +52,8 @@ public final class RightRevocations {
     /** The indexes in a branch of the events that are known not to demote a user, which later searches skip. */
     private final Map<BranchQuery, BitSet> nonDemotions = new HashMap<>();
 
+    private final BranchIndex allCandidates;
+    private final NewestGrants newestGrants = new NewestGrants();
     private final RepairEvents repairEvents;
     private final Promotions promotions;
     private int indexedCount;
@@ -59,6 +61,7 @@ public final class RightRevocations {
     RightRevocations(Room room, Ancestry ancestry) {
         this.room = room;
         this.ancestry = ancestry;
+        allCandidates = new BranchIndex(room);
         repairEvents = new RepairEvents(room);
         promotions = new Promotions(room, this);
     }
@@ -130,18 +133,23 @@ public final class RightRevocations {
     boolean hasRevokedGrantor(StoredEvent event) {
         StateGraph graph = room.getStateGraph();
         int frontier = event.getFrontierBefore();
-        Map<Key, StateEvent> newestGrants = new HashMap<>();
-        for (Key key : List.of(POWER_LEVELS_KEY, new Key(EventTypes.MEMBER, event.getSender()))) {
-            StateEvent grant = graph.getStateEvent(frontier, key.type, key.stateKey);
-            for (; grant != null; grant = grant.getReplacedEvent()) {
-                if (key.equals(POWER_LEVELS_KEY) || grant.getMembership() == Membership.INVITE) {
-                    newestGrants.putIfAbsent(new Key(key.type, grant.getSender()), grant);
-                }
-            }
-        }
-        return newestGrants.values().stream()
+        return Stream.of(POWER_LEVELS_KEY, new Key(EventTypes.MEMBER, event.getSender()))
+                .map(key -> graph.getStateEvent(frontier, key.type, key.stateKey))
+                .filter(newest -> newest != null && hasCandidateOutside(frontier, newest))
+                .flatMap(newest -> newestGrants.listGrants(newest).stream())
                 .anyMatch(grant -> hasConcurrentRevocation(
                         room.getEvent(grant.getPosition()), revocation -> !graph.includesEvent(frontier, revocation)));
+    }
+
+    /** Returns whether a candidate that {@code frontier} does not include lacks {@code ancestor} in its past. */
+    private boolean hasCandidateOutside(int frontier, StateEvent ancestor) {
+        updateIndex();
+        StateGraph graph = room.getStateGraph();
+        return allCandidates.getBranches().stream().anyMatch(branch -> {
+            int index = BranchIndex.countPrefix(branch, candidate -> graph.includesEvent(frontier, candidate));
+            return index < branch.size()
+                    && !graph.includesEvent(branch.get(index).getFrontierBefore(), ancestor);
+        });
     }
 
     /** Returns whether a seal with {@code stateKey} that {@code filter} accepts is concurrent with {@code event}. */
@@ -276,6 +284,7 @@ public final class RightRevocations {
             Key key = new Key(event.getType(), event.getStateKey());
             if (key.equals(POWER_LEVELS_KEY) || key.type.equals(EventTypes.SEAL) || isRemoval(event)) {
                 candidates.computeIfAbsent(key, _ -> new BranchIndex(room)).addEvent(event);
+                allCandidates.addEvent(event);
             }
         }
     }

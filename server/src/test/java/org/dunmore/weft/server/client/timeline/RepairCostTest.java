@@ -11,10 +11,12 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for repairs is near-linear and sliced. Allocated bytes measure its work, whatever the machine's load is. */
 class RepairCostTest extends ThreeServerRoom {
     private static final int CHANGE_COUNT = 2000;
+    private static final int EDITOR_COUNT = 500;
     private static final int BAN_COUNT = 100;
     private static final int BAN_BYTES = 50_000;
     private static final int REDACTION_COUNT = 50;
@@ -82,6 +84,61 @@ class RepairCostTest extends ThreeServerRoom {
                         .isTrue());
 
         assertThat(getAllocatedBytes() - startBytes).isLessThan(10L * BAN_COUNT * BAN_BYTES);
+    }
+
+    /** Each redaction follows other power levels, and the newest is read first, as in backward pagination. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evaluatesRedactionsIndependentlyOfTheNumberOfLevelsEvents(boolean hasRevokedEditor) {
+        List<EventId> textIds = IntStream.range(0, REDACTION_COUNT)
+                .mapToObj(index -> creator.sendText(room, "text"))
+                .toList();
+        exchangeEvents();
+        for (int index = 1; index <= CHANGE_COUNT; index++) {
+            setLevel(eastAdmin, member, index % 2);
+        }
+        for (EventId textId : textIds) {
+            setLevel(eastAdmin, member, 0);
+            moderator.redactEvent(room, textId);
+        }
+        if (hasRevokedEditor) {
+            creator.setMembership(room, eastAdmin, "ban");
+        }
+        exchangeEvents();
+
+        assertRedactionsAreCheap(textIds);
+    }
+
+    @Test
+    @ExpectedToFail("with a concurrent revocation, each redaction checks every user who has edited the power levels")
+    void evaluatesRedactionsIndependentlyOfTheNumberOfEditors() {
+        List<EventId> textIds = IntStream.range(0, REDACTION_COUNT)
+                .mapToObj(index -> creator.sendText(room, "text"))
+                .toList();
+        editLevels(creator, content -> content.withObjectProperty("events").put(EventTypes.POWER_LEVELS, 0));
+        exchangeEvents();
+        creator.setMembership(room, westAdmin, "ban");
+        for (int index = 0; index < EDITOR_COUNT; index++) {
+            TestUser editor = east.getUser("editor" + index);
+            editor.joinRoom(room);
+            editLevels(editor, content -> content.put("editor", editor.id()));
+        }
+        textIds.forEach(id -> moderator.redactEvent(room, id));
+        exchangeEvents();
+
+        assertRedactionsAreCheap(textIds);
+    }
+
+    private void assertRedactionsAreCheap(List<EventId> textIds) {
+        bystander.getEvent(room, textIds.getLast());
+
+        long startBytes = getAllocatedBytes();
+        textIds.reversed()
+                .forEach(id -> assertThat(
+                                bystander.getEvent(room, id).get("content").has("body"))
+                        .isFalse());
+
+        assertThat(getAllocatedBytes() - startBytes).isLessThan(REDACTION_COUNT * MAX_BYTES_PER_CHANGE);
     }
 
     private static long getAllocatedBytes() {

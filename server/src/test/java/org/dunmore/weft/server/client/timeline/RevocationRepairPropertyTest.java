@@ -362,7 +362,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
                     .as("the canceled grants that %s withdraws", repair)
                     .anyMatch(grant -> isGrant(grant, right, target)
                             && getValue(grant.getReplacedEvent(), right, target) == value
-                            && hasRevokedSource(grant));
+                            && hasRevokedSource(grant, target, repair));
         } else if (value < valueBefore) {
             assertThat(repair.getMembership()).as("a side effect of %s", repair).isEqualTo(Membership.BAN);
         }
@@ -381,6 +381,7 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         List<StateEvent> lifts = listLifts(revocation, right, target);
         if (listRevocationsOfSender(revocation).isEmpty() && hasLevel(revocation, target)) {
             long maxValue = lifts.stream()
+                    .filter(lift -> lift.getSender().equals(target) || !isCanceledLift(lift, current))
                     .mapToLong(lift -> getValue(lift, right, target))
                     .reduce(getValue(revocation, right, target), Math::max);
             assertThat(value).as("%s of %s after %s", right, target, revocation).isLessThanOrEqualTo(maxValue);
@@ -432,13 +433,40 @@ class RevocationRepairPropertyTest extends ThreeServerRoom {
         }
     }
 
-    /** Whether the sender of {@code event}, or of a promotion of that sender in its past, has a concurrent revocation. */
-    private boolean hasRevokedSource(StateEvent event) {
-        return !listRevocationsOfSender(event).isEmpty()
-                || manualEvents.stream()
-                        .anyMatch(promotion -> descendsFrom(event, promotion)
-                                && isGrant(promotion, Right.LEVEL, event.getSender())
-                                && hasRevokedSource(promotion));
+    /**
+     * Whether the sender of {@code grant}, or of an event of its promotion chain, has a concurrent revocation that is in the
+     * past of {@code repair} and outside that of {@code grant}.
+     */
+    private boolean hasRevokedSource(StateEvent grant, String target, StateEvent repair) {
+        long level = Math.max(
+                getValue(grant, Right.LEVEL, target),
+                stored.getStateGraph()
+                        .getPowerLevels(grant.getReplacedEvent())
+                        .getRequiredLevel(EventTypes.POWER_LEVELS, true));
+        List<StateEvent> sources = new ArrayList<>(List.of(grant));
+        for (StateEvent event = grant.getReplacedEvent(); event != null; event = event.getReplacedEvent()) {
+            String sender = sources.getLast().getSender();
+            if (getValue(event, Right.LEVEL, sender) >= level
+                    && getValue(event.getReplacedEvent(), Right.LEVEL, sender) < level) {
+                sources.add(event);
+            }
+        }
+        return sources.stream()
+                .flatMap(source -> listRevocationsOfSender(source).stream())
+                .anyMatch(other -> descendsFrom(repair, other) && !descendsFrom(grant, other));
+    }
+
+    /** Whether an uncontested revocation of its sender has removed {@code lift} from the lineage, or a repair has kept it. */
+    private boolean isCanceledLift(StateEvent lift, StateEvent current) {
+        return listRevocationsOfSender(lift).stream()
+                .filter(other -> listRevocationsOfSender(other).isEmpty())
+                .anyMatch(other -> current == null
+                        || !current.hasInLineage(lift)
+                        || repairs.stream()
+                                .anyMatch(repair -> current.hasInLineage(repair)
+                                        && descendsFrom(repair, lift)
+                                        && !descendsFrom(repair, other)
+                                        && !descendsFrom(findRevocation(repair), lift)));
     }
 
     private boolean isOverwrittenByRepair(StateEvent lift, StateEvent current, StateEvent revocation) {
