@@ -141,13 +141,15 @@ export class RankedReplay {
   /** Step 4 of a sweep. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
   #passesAuthorization(event, joinRuleList, active, roundRank) {
     const { rules } = this.restrictions;
-    const replacements = event.authEvents.map((other) =>
-      this.#canceled.has(other) ? this.#findReplacement(event, other) : other,
-    );
-    if (replacements.includes(null)) return false;
+    let isSenderAmbiguous = false;
+    const replacements = event.authEvents.map((other) => {
+      const replacement = this.#canceled.has(other) ? this.#findReplacement(event, other) : other;
+      isSenderAmbiguous ||= replacement === null && other.type === MEMBER && other.stateKey === event.sender;
+      return replacement === null ? this.#findFirstLive(other) : replacement;
+    });
     /** @param {string} type @param {string} stateKey */
     const readKey = (type, stateKey) =>
-      replacements.find((other) => other?.type === type && other.stateKey === stateKey) ?? undefined;
+      replacements.find((other) => other?.type === type && other.stateKey === stateKey);
     /** @param {StateEvent | undefined} joinRules */
     const isAccepted = (joinRules) =>
       rules.authorizeEvent(event, (type, key) => (type === JOIN_RULES ? joinRules : readKey(type, key))?.content);
@@ -157,7 +159,8 @@ export class RankedReplay {
       this.#lowerRank(event, rules.getUserLevel(levelsEvent?.content, event.sender));
     const memberEvent = readKey(MEMBER, event.sender);
     const isUnchanged = replacements.every((other, index) => other === event.authEvents[index]);
-    if (!isUnchanged && !isAccepted(readKey(JOIN_RULES, ""))) return this.#getStanding(event, memberEvent) > roundRank;
+    if (isSenderAmbiguous || (!isUnchanged && !isAccepted(readKey(JOIN_RULES, ""))))
+      return this.#getStanding(event, memberEvent) > roundRank;
     if (!["join", "knock"].includes(getMembership(event) ?? "") || getMembership(memberEvent) === "join") return true;
 
     const visibleRules = joinRuleList.filter((other) => !other.hasAncestor(event));

@@ -173,27 +173,30 @@ final class RankedReplay {
 
         private void authorizeEvent(int slot, JoinRuleLineage joinRules) {
             StateEvent event = region.getEvent(slot);
-            boolean isAmbiguous = false;
+            boolean isSenderAmbiguous = false;
             for (int role = 0; role < ROLE_COUNT; role++) {
                 int authIndex = graph.getAuthIndex(event.index, role);
                 int authSlot = region.findSlot(authIndex);
                 readIndexes[role] = authSlot != NONE && verdicts.canceled.get(authSlot)
                         ? liveAncestors.findReplacement(slot, authIndex)
                         : authIndex;
-                isAmbiguous |= readIndexes[role] == LiveAncestors.AMBIGUOUS;
+                if (readIndexes[role] == LiveAncestors.AMBIGUOUS) {
+                    readIndexes[role] = verdicts.skipCanceledEvents(authIndex);
+                    isSenderAmbiguous |= role == SENDER_ROLE;
+                }
             }
             int levels = readIndexes[POWER_LEVELS_ROLE];
-            if (!isAmbiguous && levels != graph.getAuthIndex(event.index, POWER_LEVELS_ROLE)) {
+            if (levels != graph.getAuthIndex(event.index, POWER_LEVELS_ROLE)) {
                 verdicts.lowerRank(slot, graph.getPowerLevels(levels).getUserLevel(event.change.sender()));
             }
-            if (!protectedEvents.get(slot) && (isAmbiguous || isRejected(slot, joinRules))) {
+            if (!protectedEvents.get(slot) && isRejected(slot, isSenderAmbiguous, joinRules)) {
                 verdicts.canceled.set(slot);
             }
         }
 
-        private boolean isRejected(int slot, JoinRuleLineage joinRules) {
+        private boolean isRejected(int slot, boolean isSenderAmbiguous, JoinRuleLineage joinRules) {
             StateEvent event = region.getEvent(slot);
-            if (!graph.isAuthorized(event, readSelector)) {
+            if (isSenderAmbiguous || !graph.isAuthorized(event, readSelector)) {
                 return findStanding(slot) <= roundRank;
             }
             Membership membership = StateEvent.getMembershipOrNone(graph.findEvent(readIndexes[SENDER_ROLE]));

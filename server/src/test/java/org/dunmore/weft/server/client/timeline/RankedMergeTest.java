@@ -2,10 +2,14 @@ package org.dunmore.weft.server.client.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The {@link RevocationMerges} under the ranked replay, and the demotions and seals that it leaves to repairs. */
@@ -68,6 +72,75 @@ class RankedMergeTest extends RevocationMerges {
         exchangeEvents();
 
         assertThat(getMembership(newcomer)).isEqualTo(Membership.JOIN);
+    }
+
+    /** A ban on a fork cancels the join rule by which the newcomer joined, and leaves many concurrent ones before it. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 17, 40})
+    void manyConcurrentJoinRulesLetNoModeratorRemoveAnAdministrator(int joinRuleCount) {
+        TestServer oldFork = east.forkServer();
+        List<TestServer> forks =
+                Stream.generate(east::forkServer).limit(joinRuleCount).toList();
+        for (TestServer fork : forks) {
+            fork.getUser("moderator")
+                    .setState(
+                            room,
+                            EventTypes.JOIN_RULES,
+                            "",
+                            "{'join_rule':'invite','index':" + forks.indexOf(fork) + "}");
+            east.pullFrom(fork, room);
+        }
+        moderator.setMembership(room, moderator, "leave");
+        member.setMembership(room, moderator, "invite");
+        moderator.joinRoom(room);
+        moderator.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'public'}");
+        exchangeEvents();
+        TestUser newcomer = north.getUser("newcomer");
+        newcomer.joinRoom(room);
+        exchangeEvents();
+        setLevel(creator, newcomer, 100);
+        oldFork.getUser("moderator").setMembership(room, member, "ban");
+        west.pullFrom(oldFork, room);
+
+        assertThat(getMembership(member)).isEqualTo(Membership.BAN);
+        assertThat(getMembership(newcomer)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    @ExpectedToFail("a promotion that lost its key stays live, and no later event is a demotion")
+    void promotionThatLostItsKeyGivesNoPowerOnAFork() {
+        setLevel(northAdmin, bystander, 100);
+        TestServer hostile = north.forkServer();
+        setLevel(creator, member, 10);
+        exchangeEvents();
+        setLevel(creator, bystander, 0);
+        hostile.getUser("bystander").setMembership(room, moderator, "ban");
+        west.pullFrom(hostile, room);
+
+        assertThat(getMembership(moderator)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    @ExpectedToFail("a key that all inputs map to one event keeps it, although a canceled event of it is live again")
+    void banReturnsWhenTheDemotionOfItsSenderIsCanceledInALaterHeal() {
+        creator.setMembership(room, northAdmin, "ban");
+        setLevel(northAdmin, moderator, 0);
+        moderator.setMembership(room, member, "ban");
+        north.pullFrom(east, room);
+        bystander.joinRoom(room);
+        west.pullFrom(north, room);
+
+        assertThat(getMembership(member)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    @ExpectedToFail("the higher user's power levels win, and no repair repeats a promotion")
+    void promotionSurvivesAHigherUsersConcurrentDemotionOfAnotherUser() {
+        setLevel(creator, moderator, 0);
+        setLevel(northAdmin, bystander, 10);
+        settleServers();
+
+        assertThat(getLevel(bystander)).isEqualTo(10);
     }
 
     @Test
