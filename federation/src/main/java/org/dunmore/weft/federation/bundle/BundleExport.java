@@ -18,6 +18,7 @@ import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,11 @@ public final class BundleExport {
         } else if (!rooms.isEmpty()) {
             Map.Entry<RoomId, OfflinePackExport> next = rooms.pollFirstEntry();
             currentRoom = next.getValue();
+            if (currentRoom.getRepeatedHeads() != null) {
+                records.add(new BundleRecord(
+                        BundleRecord.REMOVAL,
+                        MessageCodec.encode(new Message.Heads(next.getKey(), currentRoom.getRepeatedHeads()))));
+            }
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
         } else if (!proofRoomIds.isEmpty()) {
             addProofPage();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
@@ -73,6 +74,10 @@ public final class BundleImport {
     private @Nullable Long answeredLossId;
 
     private Message.@Nullable Heads currentRoom;
+
+    /** The content of the removal record that precedes the heads of a room, until that room ends. */
+    private Message.@Nullable Heads repeatedHeads;
+
     private @Nullable OfflinePackImport currentPack;
     private @Nullable String packFailure;
     private @Nullable String failure;
@@ -172,6 +177,13 @@ public final class BundleImport {
             case BundleRecord.PACK -> startPack(writer, record.payload());
             case BundleRecord.RECOVERY_REQUEST -> applyRecoveryRequest(writer, payload.readLong());
             case BundleRecord.RECOVERY_RESPONSE -> answeredLossId = payload.readLong();
+            case BundleRecord.REMOVAL -> {
+                finishRoom();
+                if (!(MessageCodec.decode(record.payload()) instanceof Message.Heads heads)) {
+                    throw new MalformedDataException("a removal record has no heads");
+                }
+                repeatedHeads = heads;
+            }
             case BundleRecord.END -> ended = true;
             default -> {
                 // A record of a later version is skipped.
@@ -253,7 +265,7 @@ public final class BundleImport {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
-                bundles.transfers.recordBundleHeads(writer, heads);
+                bundles.transfers.recordBundleHeads(writer, heads, repeatedHeads != null);
             }
             default -> {}
         }
@@ -296,7 +308,13 @@ public final class BundleImport {
         Room room = bundles.context.rooms().findRoom(heads.roomId());
         bundles.recovery.detectReturnedEvents(getWriter(), heads.roomId());
         if (room != null) {
-            bundles.holdings.storeHeads(room, requireNonNull(writerName), heads.heads());
+            List<Head> heldHeads = Stream.concat(
+                            heads.heads().stream(),
+                            repeatedHeads == null ? Stream.of() : repeatedHeads.heads().stream())
+                    .distinct()
+                    .limit(Head.MAX_COUNT)
+                    .toList();
+            bundles.holdings.storeHeads(room, requireNonNull(writerName), heldHeads);
         }
         long missingCount = countMissingEvents(room, heads.heads());
         if (missingCount > 0 || packFailure != null) {
@@ -306,6 +324,7 @@ public final class BundleImport {
                             + (packFailure == null ? "" : "; a pack was refused: " + packFailure)));
         }
         currentRoom = null;
+        repeatedHeads = null;
         packFailure = null;
     }
 

@@ -54,6 +54,7 @@ public final class Eraser {
     private final BooleanSupplier storageAvailable;
     private final ConfirmationGate gate;
     private final RedactionSources sources;
+    private final SourceQueries queries;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
@@ -86,9 +87,11 @@ public final class Eraser {
                 CONFIRMATION_DELAY_MILLIS,
                 gate::permitsConfirmation,
                 new ConfirmationPolicy());
-        sources = new RedactionSources(context, transfers, confirmer::reevaluateEntries);
         TopLevelServers topLevelServers = new TopLevelServers();
-        requests = new ProofRequests(context, outbox, topLevelServers, new AnswerListener());
+        AnswerListener answerListener = new AnswerListener();
+        queries = new SourceQueries(context, outbox, views, topLevelServers, answerListener::isRequestDue);
+        sources = new RedactionSources(context, transfers, queries, views, confirmer::reevaluateEntries);
+        requests = new ProofRequests(context, outbox, topLevelServers, answerListener);
         republisher = new ProofPublisher(
                 context,
                 gateway,
@@ -118,7 +121,9 @@ public final class Eraser {
 
     /** Erases the event of {@code request} if the peer may ask for that, and answers. */
     public void handleRequest(Connection connection, ErasureRequest request) {
-        signer.handleRequest(connection, request);
+        if (!queries.answerQuery(connection, request)) {
+            signer.handleRequest(connection, request);
+        }
     }
 
     /**
@@ -143,9 +148,14 @@ public final class Eraser {
                 notices.recordReceived(room, position);
             }
         }
+        // A missing target can still arrive with this server's removal, from a member that lacks the proof.
+        boolean isSettled = room == null
+                || position >= 0
+                || !(room.getServers().isJoined(context.getServerName())
+                        || gate.transfers().hasMissingEvents(room));
         context.scheduler()
                 .runAfterSync(() ->
-                        connection.sendMessage(new ErasureReceipt(notice.roomId(), notice.eventId(), true, null)));
+                        connection.sendMessage(new ErasureReceipt(notice.roomId(), notice.eventId(), isSettled, null)));
         return NOTICE_COST;
     }
 
@@ -225,7 +235,7 @@ public final class Eraser {
                 .isJoined(room.getOrigin(target).getCertificate().name());
         if (!Redactions.isByAuthor(redaction, target)
                 && (ownTarget || !isOriginJoined)
-                && !sources.requireEvidence(room, redaction.getPosition())) {
+                && !sources.requireEvidence(room, redaction.getPosition(), target)) {
             return new ProofPublisher.Request(target, Timing.AFTER_EVIDENCE, null);
         }
         if (!ownTarget) {

@@ -127,8 +127,9 @@ final class ProofNotices {
         changedRooms.clear();
     }
 
+    /** This server may have left too. It is then not at the top level, and sends only its own erasure events' notices. */
     private boolean isDeparted(Recipient recipient) {
-        return recipient.room.getServers().isJoined(context.getServerName())
+        return !recipient.serverName.equals(context.getServerName())
                 && !recipient.room.getServers().isJoined(recipient.serverName);
     }
 

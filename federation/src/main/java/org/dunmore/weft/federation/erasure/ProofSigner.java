@@ -110,7 +110,7 @@ final class ProofSigner {
             StoredEvent redaction = view.showContent(target.getPosition(), view.createDependencies())
                     .redaction();
             if (redaction != null) {
-                sources.recordRequest(room, redaction.getPosition(), requesterName);
+                sources.recordRequest(room, redaction, requesterName);
             }
             return redaction == null;
         }

@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventTypes;
@@ -15,6 +17,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -42,6 +45,8 @@ final class RedactionSources {
     private final NodeContext context;
     private final KeyValueStore store;
     private final IncompleteTransfers transfers;
+    private final SourceQueries queries;
+    private final Function<Room, RoomView> views;
     private final Consumer<Room> evidenceListener;
     private final Alarm pollAlarm;
     private final Set<Room> waitingRooms = new HashSet<>();
@@ -50,9 +55,16 @@ final class RedactionSources {
     private final Set<Room> unconnectedRooms = new LinkedHashSet<>();
 
     /** {@code evidenceListener} is called when a failed {@link #requireEvidence} must be repeated. */
-    RedactionSources(NodeContext context, IncompleteTransfers transfers, Consumer<Room> evidenceListener) {
+    RedactionSources(
+            NodeContext context,
+            IncompleteTransfers transfers,
+            SourceQueries queries,
+            Function<Room, RoomView> views,
+            Consumer<Room> evidenceListener) {
         this.context = context;
         this.transfers = transfers;
+        this.queries = queries;
+        this.views = views;
         this.evidenceListener = evidenceListener;
         store = context.store();
         pollAlarm = new Alarm(context.scheduler(), this::pollConnections);
@@ -68,29 +80,33 @@ final class RedactionSources {
         context.rooms().addReturnedEventListener(EventTypes.REDACTION, this::recordSource);
     }
 
-    /** Returns whether the redaction at {@code position} has evidence, and requests it if not. */
-    boolean requireEvidence(Room room, int position) {
+    /** Returns whether the redaction of {@code target} at {@code position} has evidence, and requests it if not. */
+    boolean requireEvidence(Room room, int position, StoredEvent target) {
         byte[] value = store.get(createSourceKey(room, position));
         String sourceName = value == null ? ANY_SOURCE : new String(value, UTF_8);
         if (Arrays.equals(value, EXEMPT_VALUE)
                 || position < readCoveredLength(room, sourceName)
-                || (value == null ? !hasOtherMembers(room) : isRemovedLocally(room, sourceName, position))) {
+                || (value == null ? !hasOtherMembers(room) : hasFinalRemoval(room, sourceName, position))) {
             return true;
         }
         waitingRooms.add(room);
         if (room.getServers().isJoined(context.getServerName())) {
             requestHeads(room, value == null ? transfers.findConnectedMember(room) : sourceName);
+        } else if (value != null) {
+            queries.startQuery(room, position, target, sourceName);
         }
         return false;
     }
 
     /**
      * Takes a request for a proof as evidence if it is from the redaction's source, which has judged the redaction by
-     * all its events. A removed server may not read them.
+     * all its events. A removed server may not read them. After the source's timeout, the redaction's own server counts.
      */
-    void recordRequest(Room room, int position, String requesterName) {
-        byte[] key = createSourceKey(room, position);
-        if (Arrays.equals(store.get(key), requesterName.getBytes(UTF_8))) {
+    void recordRequest(Room room, StoredEvent redaction, String requesterName) {
+        byte[] key = createSourceKey(room, redaction.getPosition());
+        if (Arrays.equals(store.get(key), requesterName.getBytes(UTF_8))
+                || (Identifiers.isUserOfServer(redaction.getSender(), requesterName)
+                        && queries.hasTimedOut(room, redaction.getPosition()))) {
             store.put(key, EXEMPT_VALUE);
             evidenceListener.accept(room);
         }
@@ -98,6 +114,7 @@ final class RedactionSources {
 
     void removeRedaction(Room room, int position) {
         store.delete(createSourceKey(room, position));
+        queries.cancelQuery(room, position);
     }
 
     private void recordSource(Room room, StoredEvent redaction) {
@@ -140,13 +157,36 @@ final class RedactionSources {
     }
 
     /** Another server's removal of the source does not count, because the missing events may cancel it. */
-    private boolean isRemovedLocally(Room room, String sourceName, int redactionPosition) {
+    private boolean hasFinalRemoval(Room room, String sourceName, int redactionPosition) {
         return !room.getServers().isJoined(sourceName)
-                && room.getServers()
-                        .streamRemovalPositions(sourceName)
-                        .anyMatch(position -> position > redactionPosition
-                                && Identifiers.isUserOfServer(
-                                        room.getEvent(position).getSender(), context.getServerName()));
+                && (room.getServers()
+                                .streamRemovalPositions(sourceName)
+                                .anyMatch(position -> isLaterLocalEvent(room, position, redactionPosition)
+                                        || isLeaveOfSource(room, sourceName, position, redactionPosition))
+                        || isBannedLocally(room, sourceName, redactionPosition));
+    }
+
+    /** A leave follows all that its server held. A source with further events may have rejoined since. */
+    private boolean isLeaveOfSource(Room room, String sourceName, int position, int redactionPosition) {
+        return Identifiers.isUserOfServer(room.getEvent(position).getSender(), sourceName)
+                && room.getServers().isJoined(context.getServerName())
+                && !transfers.hasUndeliveredEvents(room, sourceName)
+                && views.apply(room).isInPast(room.getEvent(redactionPosition), position);
+    }
+
+    /** The ban of a user who has already left is no removal of a join. */
+    private boolean isBannedLocally(Room room, String sourceName, int redactionPosition) {
+        boolean[] isBanned = {false};
+        room.getCurrentState()
+                .forEach(event -> isBanned[0] |= event.getMembership() == Membership.BAN
+                        && Identifiers.isUserOfServer(event.getStateKey(), sourceName)
+                        && isLaterLocalEvent(room, event.getPosition(), redactionPosition));
+        return isBanned[0];
+    }
+
+    private boolean isLaterLocalEvent(Room room, int position, int redactionPosition) {
+        return position > redactionPosition
+                && Identifiers.isUserOfServer(room.getEvent(position).getSender(), context.getServerName());
     }
 
     private int readCoveredLength(Room room, String sourceName) {

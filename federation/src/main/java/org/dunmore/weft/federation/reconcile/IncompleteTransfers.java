@@ -56,6 +56,9 @@ public final class IncompleteTransfers {
         void onTransferEnded(Room room, String sourceName, int coveredLength);
     }
 
+    /** {@code isRemoval} says that the writer regards this server as removed, and has stated only that removal. */
+    private record BundleHeads(Heads heads, boolean isRemoval) {}
+
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
@@ -63,7 +66,7 @@ public final class IncompleteTransfers {
     private final Map<Room, Map<String, Transfer>> transfersByRoom = new LinkedHashMap<>();
 
     /** The heads of the room that each writer's bundle last started. */
-    private final Map<String, Heads> bundleHeadsByWriter = new HashMap<>();
+    private final Map<String, BundleHeads> bundleHeadsByWriter = new HashMap<>();
 
     private Listener listener = (_, _, _) -> {};
 
@@ -79,6 +82,7 @@ public final class IncompleteTransfers {
                     reader.readString(Identifiers.MAX_BYTES, "source name"));
             transfer.missingHeadIds.addAll(reader.readList(Head.MAX_COUNT, "head count", EventId::read));
             transfer.coveredLength = reader.getRemaining() > 0 ? reader.readInt() : 0;
+            transfer.hasBacklog = reader.getRemaining() == 0 || reader.readBoolean();
             return true;
         });
         context.rooms().addAppendListener(this::recordStreams);
@@ -130,6 +134,12 @@ public final class IncompleteTransfers {
         addTransfer(room, sourceName).requireHeads();
     }
 
+    /** Returns whether {@code sourceName} has shown that it holds, or may hold, events that {@code room} lacks. */
+    public boolean hasUndeliveredEvents(Room room, String sourceName) {
+        Transfer transfer = getTransfers(room).get(sourceName);
+        return transfer != null && (transfer.hasBacklog || transfer.isRefused || !transfer.missingHeadIds.isEmpty());
+    }
+
     /** Returns the name of a connected member of {@code room}, or null. */
     public @Nullable String findConnectedMember(Room room) {
         return getReplica(room).getMembers().stream()
@@ -139,13 +149,22 @@ public final class IncompleteTransfers {
                 .orElse(null);
     }
 
-    /** Records the {@code heads} that precede a room's packs in a bundle. A late bundle ends no transfer. */
-    public void recordBundleHeads(String writerName, Heads heads) {
-        bundleHeadsByWriter.put(writerName, heads);
+    /**
+     * Records the {@code heads} that precede a room's packs in a bundle. A late bundle ends no partial transfer.
+     *
+     * @param isRemoval whether the heads are only those of this server's removal
+     */
+    public void recordBundleHeads(String writerName, Heads heads, boolean isRemoval) {
+        bundleHeadsByWriter.put(writerName, new BundleHeads(heads, isRemoval));
         Room room = context.rooms().findRoom(heads.roomId());
         List<EventId> missingIds = room == null ? List.of() : listMissingIds(room, heads);
         if (room != null && room.getLength() > 0 && !missingIds.isEmpty()) {
-            addTransfer(room, writerName).addHeadIds(missingIds);
+            addTransfer(room, writerName).addBundleHeadIds(missingIds);
+        } else if (room != null && isRemoval && !hasUndeliveredEvents(room, writerName)) {
+            Transfer transfer = getTransfers(room).get(writerName);
+            if (transfer != null) {
+                transfer.isRefused = true;
+            }
         }
     }
 
@@ -163,7 +182,7 @@ public final class IncompleteTransfers {
         transfer.isRefused = heads.heads().isEmpty();
         if (!transfer.isRefused) {
             List<EventId> missingIds = listMissingIds(transfer.room, heads);
-            transfer.storeHeadIds(missingIds);
+            transfer.storeHeadIds(missingIds, transfer.room.getLength());
             if (missingIds.isEmpty()) {
                 transfer.finishTransfer(transfer.room.getLength());
             }
@@ -218,18 +237,35 @@ public final class IncompleteTransfers {
         }
         List.copyOf(getTransfers(room).values()).stream()
                 .filter(Transfer::hasDrainedStream)
-                .forEach(transfer -> transfer.finishTransfer(0));
+                .forEach(Transfer::finishStream);
     }
 
     /** The room may have been empty at the bundle's heads, or another source may have ended the transfer since. */
     private void recordBundlePack(Room room, String writerName) {
         Transfer transfer = addTransfer(room, writerName);
-        Heads heads = bundleHeadsByWriter.get(writerName);
-        if (transfer.missingHeadIds.isEmpty() && heads != null && heads.roomId().equals(room.getId())) {
-            transfer.addHeadIds(heads.heads().stream().map(Head::id).toList());
+        BundleHeads bundle = bundleHeadsByWriter.get(writerName);
+        if (transfer.missingHeadIds.isEmpty()
+                && bundle != null
+                && bundle.heads.roomId().equals(room.getId())) {
+            transfer.addBundleHeadIds(
+                    bundle.heads.heads().stream().map(Head::id).toList());
         } else {
-            transfer.addHeadIds(List.of());
+            transfer.addBundleHeadIds(List.of());
         }
+    }
+
+    /**
+     * Returns whether the current bundle of {@code writerName} states all its heads of {@code room}. Those include one of
+     * this server, which an earlier release's unmarked heads of a kick or ban do not.
+     */
+    private boolean hasCompleteHeads(Room room, String writerName) {
+        BundleHeads bundle = bundleHeadsByWriter.get(writerName);
+        return bundle != null
+                && !bundle.isRemoval
+                && bundle.heads.heads().stream()
+                        .map(head -> room.getChains().findOrigin(head.origin()))
+                        .anyMatch(origin ->
+                                origin != null && origin.getCertificate().name().equals(context.getServerName()));
     }
 
     /** A stream's reported count omits its backlog after a pack of duplicates. */
@@ -260,6 +296,9 @@ public final class IncompleteTransfers {
         /** The source stated {@link #missingHeadIds} no earlier than it delivered any event below this position. */
         int coveredLength;
 
+        /** Whether a stream from the source had pending events, and has not caught up since. */
+        boolean hasBacklog;
+
         boolean awaitsHeads;
 
         /** Whether the source's last answer had no heads. */
@@ -285,8 +324,9 @@ public final class IncompleteTransfers {
 
         /** The source may have more than its earlier heads by now. */
         void recordStream(InboundStream stream) {
-            if (streamId == null || !missingHeadIds.isEmpty()) {
-                storeHeadIds(List.of());
+            if (!hasBacklog || !missingHeadIds.isEmpty()) {
+                hasBacklog = true;
+                storeHeadIds(List.of(), 0);
             }
             streamId = stream.id;
             isRefused = false;
@@ -297,25 +337,27 @@ public final class IncompleteTransfers {
         void requireHeads() {
             if (!requiresHeads && missingHeadIds.isEmpty()) {
                 requestMillis = Scheduler.DISTANT_PAST;
-                storeHeadIds(List.of());
+                storeHeadIds(List.of(), 0);
             }
             requiresHeads = true;
             updateTransfer(true);
         }
 
-        void addHeadIds(List<EventId> headIds) {
-            storeHeadIds(Stream.concat(headIds.stream(), missingHeadIds.stream())
-                    .distinct()
-                    .limit(Head.MAX_COUNT)
-                    .toList());
+        void addBundleHeadIds(List<EventId> headIds) {
+            storeHeadIds(
+                    Stream.concat(headIds.stream(), missingHeadIds.stream())
+                            .distinct()
+                            .limit(Head.MAX_COUNT)
+                            .toList(),
+                    hasCompleteHeads(room, sourceName) ? room.getLength() : 0);
             isRefused = false;
         }
 
-        void storeHeadIds(List<EventId> headIds) {
+        void storeHeadIds(List<EventId> headIds, int newCoveredLength) {
             missingHeadIds.clear();
             missingHeadIds.addAll(headIds);
             checkedLength = 0;
-            coveredLength = room.getLength();
+            coveredLength = newCoveredLength;
             context.store()
                     .put(
                             createKey(),
@@ -323,6 +365,7 @@ public final class IncompleteTransfers {
                                     .writeString(sourceName)
                                     .writeList(headIds, EventId::write)
                                     .writeInt(coveredLength)
+                                    .writeBoolean(hasBacklog)
                                     .toByteArray());
         }
 
@@ -330,10 +373,19 @@ public final class IncompleteTransfers {
         boolean hasDrainedStream() {
             InboundStream stream = findStream();
             return stream != null
-                    && !requiresHeads
                     && missingHeadIds.isEmpty()
                     && !hasPendingEvents(stream)
                     && (stream.isCaughtUp() || (streamId != null && streamId == stream.id));
+        }
+
+        /** Ends the transfer of a drained stream, unless it {@link #requiresHeads}. */
+        void finishStream() {
+            if (!requiresHeads) {
+                finishTransfer(0);
+            } else if (hasBacklog) {
+                hasBacklog = false;
+                storeHeadIds(List.of(), 0);
+            }
         }
 
         void updateTransfer(boolean isAwaited) {
@@ -346,7 +398,7 @@ public final class IncompleteTransfers {
                 finishTransfer(room.getLength());
                 return;
             }
-            if (hasDrainedStream() || (isRefused && missingHeadIds.isEmpty() && !isJoined())) {
+            if ((!requiresHeads && hasDrainedStream()) || (isRefused && missingHeadIds.isEmpty() && !isJoined())) {
                 finishTransfer(0);
                 return;
             }
@@ -367,7 +419,7 @@ public final class IncompleteTransfers {
             }
         }
 
-        /** The heads for a removed server are only those of its removal, so they are evidence only for a joined one. */
+        /** A removed server may not read all that the source holds, so only a joined one gains evidence. */
         void finishTransfer(int endLength) {
             context.store().delete(createKey());
             getTransfers(room).remove(sourceName);

@@ -26,6 +26,7 @@ public final class OfflinePackExport {
 
     private final int limit;
     private int cursor;
+    private @Nullable List<Head> repeatedHeads;
 
     private OfflinePackExport(RoomReplica replica, EventSet held, List<Head> heads, @Nullable EventSet permitted) {
         room = replica.getRoom();
@@ -68,18 +69,18 @@ public final class OfflinePackExport {
         List<StoredEvent> removals =
                 IntStream.of(removalPositions).mapToObj(room::getEvent).toList();
         EventSet past = local.rights().computeProvablePast(removalPositions, held);
+        OfflinePackExport export = new OfflinePackExport(
+                replica,
+                held,
+                removals.stream().map(event -> createHead(room, event, true)).toList(),
+                past);
         // The recipient's own heads reveal nothing to it. They show that this server holds its concurrent demotions.
-        List<Head> heads = Stream.concat(
-                        removals.stream(),
-                        peerHeads.stream()
-                                .mapToInt(head -> room.findPosition(head.id()))
-                                .filter(position -> position >= 0)
-                                .mapToObj(room::getEvent))
-                .map(event -> createHead(room, event, true))
-                .distinct()
-                .limit(Head.MAX_COUNT)
+        export.repeatedHeads = peerHeads.stream()
+                .mapToInt(head -> room.findPosition(head.id()))
+                .filter(position -> position >= 0)
+                .mapToObj(position -> createHead(room, room.getEvent(position), true))
+                .flatMap(export::rewindToLimit)
                 .toList();
-        OfflinePackExport export = new OfflinePackExport(replica, held, heads, past);
         if (past == null || removals.stream().allMatch(held::contains)) {
             export.cursor = export.limit;
         }
@@ -113,6 +114,14 @@ public final class OfflinePackExport {
     /** Returns what the recipient holds once it has imported every pack. */
     public List<Head> getHeads() {
         return heads;
+    }
+
+    /**
+     * Returns those of a removed recipient's last heads that this server holds. The recipient may have lost them since.
+     * Returns null if the recipient is not removed, so that {@link #getHeads} covers the whole room.
+     */
+    public @Nullable List<Head> getRepeatedHeads() {
+        return repeatedHeads;
     }
 
     public boolean hasWork() {

@@ -36,12 +36,17 @@ class InterruptedErasureTest {
         COURIER_BANNED_BY_MODERATOR,
         ORIGIN_BANNED_BY_MODERATOR,
         KICKED_ORIGIN,
-        WIPED_ORIGIN
+        WIPED_ORIGIN,
+        KICKED_ORIGIN_WITH_CONCURRENT_JOIN,
+        ORIGIN_KICKED_BEFORE_DEMOTION,
+        ORIGIN_KICKED_BEFORE_DEMOTION_WITH_CONCURRENT_JOIN,
+        COURIER_REJOINED_AFTER_REDACTION
     }
 
     private Fixture fixture;
     private Random random;
     private EventId target;
+    private int courierLevel;
 
     static Stream<Arguments> listRuns() {
         return IntStream.range(0, Integer.getInteger("weft.erasure.seeds", 8))
@@ -61,6 +66,12 @@ class InterruptedErasureTest {
         if (scenario == Scenario.WIPED_ORIGIN) {
             fixture.getServer(ORIGIN).setSeeds(List.of());
             fixture.restartServer(ORIGIN, SimulatedServer::wipeDisk);
+        }
+        if (scenario == Scenario.KICKED_ORIGIN_WITH_CONCURRENT_JOIN
+                || scenario == Scenario.ORIGIN_KICKED_BEFORE_DEMOTION_WITH_CONCURRENT_JOIN) {
+            SimulatedServer origin = fixture.getServer(ORIGIN);
+            simulation.awaitResult(
+                    new SimulatedUser(simulation, origin, "@newcomer:" + origin.getName()).joinRoom(fixture.roomId()));
         }
         boolean isCourierBanned = scenario == Scenario.COURIER_BANNED_BY_MODERATOR && !isDemoted;
         int firstSource = scenario == Scenario.ORIGIN_BANNED_BY_MODERATOR || isCourierBanned ? MODERATOR : COURIER;
@@ -90,6 +101,9 @@ class InterruptedErasureTest {
     /** In the logs of the moderator and the courier a backlog separates the redaction from the demotion. */
     private void createBacklog(Scenario scenario, boolean isDemoted) {
         Simulation simulation = fixture.simulation();
+        boolean isKickedEarly = scenario == Scenario.ORIGIN_KICKED_BEFORE_DEMOTION
+                || scenario == Scenario.ORIGIN_KICKED_BEFORE_DEMOTION_WITH_CONCURRENT_JOIN;
+        courierLevel = isKickedEarly ? 50 : 0;
         fixture.awaitEvent(MODERATOR, setModeratorLevel(50));
         target = fixture.sendMessage(ORIGIN);
         fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN);
@@ -101,22 +115,31 @@ class InterruptedErasureTest {
             fixture.awaitEvent(MODERATOR, fixture.setMembership(COURIER, COURIER, "leave"));
         }
         SimulatedUser moderator = fixture.getUser(MODERATOR);
-        simulation.awaitResult(moderator.sendEvents(
+        EventId redaction = simulation.awaitResult(moderator.sendEvents(
                 fixture.roomId(),
                 List.of(moderator.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}"))));
         if (scenario == Scenario.COURIER_BANNED_BY_MODERATOR) {
             fixture.setMembership(MODERATOR, COURIER, "ban");
         } else if (scenario == Scenario.ORIGIN_BANNED_BY_MODERATOR) {
             fixture.setMembership(MODERATOR, ORIGIN, "ban");
+        } else if (isKickedEarly) {
+            // The demotion is not in the past of this kick, and does not cancel it.
+            fixture.awaitEvent(COURIER, redaction);
+            fixture.setMembership(COURIER, ORIGIN, "leave");
+        } else if (scenario == Scenario.COURIER_REJOINED_AFTER_REDACTION) {
+            fixture.awaitEvent(COURIER, redaction);
+            fixture.awaitEvent(MODERATOR, fixture.setMembership(COURIER, COURIER, "leave"));
         }
         fixture.sendMessages(MODERATOR, BACKLOG_COUNT);
         simulation.runFor(5000);
         fixture.getNetwork().healNetwork(listOtherServers(), listOtherServers());
         fixture.awaitEvent(MODERATOR, last);
         fixture.awaitConvergence(CREATOR, MODERATOR);
-        if (scenario == Scenario.NEW_COURIER || scenario == Scenario.REJOINED_COURIER) {
+        if (scenario == Scenario.NEW_COURIER
+                || scenario == Scenario.REJOINED_COURIER
+                || scenario == Scenario.COURIER_REJOINED_AFTER_REDACTION) {
             simulation.awaitResult(fixture.getUser(COURIER).joinRoom(fixture.roomId(), fixture.getServer(MODERATOR)));
-        } else if (scenario == Scenario.KICKED_ORIGIN) {
+        } else if (scenario == Scenario.KICKED_ORIGIN || scenario == Scenario.KICKED_ORIGIN_WITH_CONCURRENT_JOIN) {
             fixture.setMembership(CREATOR, ORIGIN, "leave");
         }
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
@@ -179,7 +202,15 @@ class InterruptedErasureTest {
     private EventId setModeratorLevel(int level) {
         return fixture.simulation()
                 .awaitResult(fixture.getUser(CREATOR)
-                        .setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(MODERATOR), level)));
+                        .setPowerLevels(
+                                fixture.roomId(),
+                                courierLevel == 0
+                                        ? Map.of(fixture.getUser(MODERATOR), level)
+                                        : Map.of(
+                                                fixture.getUser(MODERATOR),
+                                                level,
+                                                fixture.getUser(COURIER),
+                                                courierLevel)));
     }
 
     private boolean isErased(int index) {

@@ -87,6 +87,47 @@ class ProofNoticeTest {
     }
 
     @Test
+    void authorSendsNoticesAfterLeaving() {
+        EventId target = sendTarget();
+        leaveRoom();
+        fixture.getServer(CREATOR).kill();
+
+        redactEvent(target);
+        simulation.runFor(1000);
+        fixture.setMembership(AUTHOR, AUTHOR, "leave");
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(target)).isTrue();
+    }
+
+    @Test
+    void noticeThatPrecedesItsTargetIsRepeated() {
+        fixture.splitNetwork(DEPARTED);
+        fixture.sendMessages(AUTHOR, 20_000);
+        EventId target = fixture.sendMessage(AUTHOR);
+        fixture.awaitEvent(CREATOR, target);
+        fixture.awaitEvent(AUTHOR, fixture.setMembership(CREATOR, DEPARTED, "ban"));
+        simulation.runFor(2000);
+        List<byte[]> bundle = BundleTransport.exportBundle(fixture, CREATOR, DEPARTED, false);
+        fixture.getServer(CREATOR).kill();
+        redactEvent(target);
+        simulation.runFor(SETTLE_MILLIS);
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(AUTHOR), simulation.selectServers(DEPARTED), 16_000, 50, 0);
+        int length = fixture.getRoom(DEPARTED).getLength();
+        fixture.getNetwork().healNetwork();
+        simulation.runUntil(() -> fixture.getRoom(DEPARTED).getLength() > length, 120_000, () -> "no event arrived");
+        simulation.runFor(20_000);
+        fixture.splitNetwork(DEPARTED);
+        assertThat(fixture.hasEvent(DEPARTED, target)).isFalse();
+        BundleTransport.importBundle(fixture, DEPARTED, bundle);
+
+        healNetwork();
+
+        assertThat(isErased(target)).isTrue();
+    }
+
+    @Test
     void noticesNameNoEventThatFollowsTheRemoval() {
         List<EventId> noticedIds = new ArrayList<>();
         fixture.restartServer(

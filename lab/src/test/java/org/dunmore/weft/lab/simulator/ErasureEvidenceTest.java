@@ -1,0 +1,151 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An origin's wait for evidence ends when the origin or the redaction's source has left the room. */
+class ErasureEvidenceTest {
+    private static final int CREATOR = 0;
+    private static final int MODERATOR = 1;
+    private static final int ORIGIN = 2;
+    private static final int RELAY = 3;
+    private static final int SETTLE_MILLIS = 2 * (int) Simulation.CONVERGENCE_MILLIS;
+
+    private final Fixture fixture = Fixture.createFixture(4);
+    private final Simulation simulation = fixture.simulation();
+    private EventId target;
+
+    @BeforeEach
+    void sendTarget() {
+        simulation.awaitResult(fixture.getUser(CREATOR)
+                .setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(MODERATOR), 50, fixture.getUser(ORIGIN), 10)));
+        target = fixture.sendMessage(ORIGIN);
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN, RELAY);
+    }
+
+    @Test
+    void restoredOriginNeedsNoEventThatItLostAndMayNotRead() {
+        fixture.splitNetwork(ORIGIN);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
+        fixture.setMembership(CREATOR, ORIGIN, "ban");
+        fixture.sendMessage(ORIGIN);
+        importBundle(ORIGIN, CREATOR);
+        fixture.restartServer(ORIGIN, server -> server.restoreBackup(snapshot));
+
+        assertThat(BundleTransport.importBundle(
+                                fixture, ORIGIN, BundleTransport.exportBundle(fixture, CREATOR, ORIGIN, false))
+                        .incompleteRooms())
+                .isEmpty();
+        redactTarget(CREATOR);
+        healNetwork();
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    void bannedOriginAsksTheRelay() {
+        deliverBanByRelay();
+
+        healNetwork();
+
+        assertThat(List.of(MODERATOR, ORIGIN, RELAY)).allMatch(this::isErased);
+    }
+
+    @Test
+    void bannedOriginAcceptsTheModeratorsRequestOnceTheRelayIsLost() {
+        deliverBanByRelay();
+        fixture.getServer(RELAY).kill();
+        healNetwork();
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        simulation.runFor(IncompleteTransfers.TIMEOUT.plusMinutes(15).toMillis());
+
+        assertThat(List.of(MODERATOR, ORIGIN)).allMatch(this::isErased);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceThatLeavesAndStopsBlocksNoErasure(boolean isRedactionLast) {
+        fixture.getServer(RELAY).kill();
+        fixture.getServer(CREATOR).kill();
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
+        simulation.runFor(SETTLE_MILLIS);
+        redactTarget(MODERATOR);
+        if (!isRedactionLast) {
+            fixture.sendMessages(MODERATOR, 100);
+        }
+        fixture.awaitEvent(ORIGIN, fixture.setMembership(MODERATOR, MODERATOR, "leave"));
+        fixture.getServer(MODERATOR).kill();
+
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    void localBanOfASourceThatWasKickedEndsTheWait() {
+        fixture.awaitEvent(
+                ORIGIN,
+                simulation.awaitResult(fixture.getUser(CREATOR)
+                        .setPowerLevels(
+                                fixture.roomId(),
+                                Map.of(fixture.getUser(MODERATOR), 50, fixture.getUser(ORIGIN), 60))));
+        fixture.getServer(RELAY).kill();
+        fixture.getNetwork().cutGroups(simulation.selectServers(ORIGIN), simulation.selectServers(CREATOR));
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
+        simulation.runFor(SETTLE_MILLIS);
+        fixture.awaitEvent(ORIGIN, redactTarget(MODERATOR));
+        fixture.getServer(MODERATOR).kill();
+        fixture.setMembership(CREATOR, MODERATOR, "leave");
+        healNetwork();
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        fixture.setMembership(ORIGIN, MODERATOR, "ban");
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    private void deliverBanByRelay() {
+        fixture.getServer(CREATOR).kill();
+        fixture.splitNetwork(ORIGIN);
+        simulation.runFor(SETTLE_MILLIS);
+        redactTarget(MODERATOR);
+        fixture.awaitEvent(RELAY, fixture.setMembership(MODERATOR, ORIGIN, "ban"));
+        importBundle(RELAY, ORIGIN);
+    }
+
+    private void importBundle(int writerIndex, int recipientIndex) {
+        BundleTransport.importBundle(
+                fixture, recipientIndex, BundleTransport.exportBundle(fixture, writerIndex, recipientIndex, false));
+    }
+
+    private EventId redactTarget(int index) {
+        SimulatedUser user = fixture.getUser(index);
+        return simulation.awaitResult(user.sendEvents(
+                fixture.roomId(),
+                List.of(user.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}"))));
+    }
+
+    private void healNetwork() {
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(SETTLE_MILLIS);
+    }
+
+    private boolean isErased(int index) {
+        Room room = fixture.getRoom(index);
+        return room.getEvent(room.findPosition(target)).getErasure() != null;
+    }
+}
