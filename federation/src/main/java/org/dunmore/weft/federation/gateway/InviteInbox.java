@@ -98,7 +98,7 @@ public final class InviteInbox {
         }
         Map<RoomId, RoomGateway.RemoteInvite> latestInvites = new LinkedHashMap<>();
         invites.stream()
-                .filter(invite -> !isFollowed(invite.roomId()) && !isDecidedByRoom(invite))
+                .filter(invite -> !hasOverridingMembership(invite) && !isDecidedByRoom(invite))
                 .forEach(invite -> latestInvites.put(
                         invite.roomId(),
                         new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState())));
@@ -279,6 +279,16 @@ public final class InviteInbox {
                 || member.hasReplaced(position);
     }
 
+    /** A followed room can lack an invite, if another local user has joined through a member that lacked it. */
+    private boolean hasOverridingMembership(Invite invite) {
+        Room room = context.rooms().findRoom(invite.roomId());
+        if (room == null || !isFollowed(invite.roomId())) {
+            return false;
+        }
+        Membership membership = room.getCurrentState().getMembership(getInvitee(invite));
+        return membership != Membership.NONE && membership != Membership.LEAVE;
+    }
+
     private static String getInvitee(Invite invite) {
         return Objects.requireNonNullElse(invite.strippedState().getLast().stateKey(), "");
     }
@@ -288,7 +298,7 @@ public final class InviteInbox {
         context.store().delete(createKey(stored.invite, stored.number));
     }
 
-    /** While this server follows the room, the room's own state says who is invited. */
+    /** While this server follows the room, the room's own state decides about the invites that it holds. */
     private boolean isFollowed(RoomId roomId) {
         Room room = context.rooms().findRoom(roomId);
         return room != null && room.getServers().isJoined(context.getServerName());

@@ -29,6 +29,20 @@ class LaggingMemberTest {
     }
 
     @Test
+    void anotherUsersJoinHidesNoInviteThatTheRoomLacks() {
+        EventId inviteId = inviteInASplit("public");
+
+        simulation.awaitResult(fixture.getServer(2).getUser("first").joinRoom(fixture.roomId(), fixture.getServer(1)));
+
+        assertThat(fixture.hasEvent(2, inviteId)).isFalse();
+        assertThat(fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id()))
+                .hasSize(1);
+        healNetwork();
+        assertThat(fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id()))
+                .isEmpty();
+    }
+
+    @Test
     void joinWithoutAnInviteIsForbiddenAlthoughTheNamedServerIsUnreachable() {
         inviteInASplit("invite");
 

@@ -139,6 +139,26 @@ class PendingInviteTest {
                 .isEqualTo(Membership.LEAVE);
     }
 
+    @Test
+    void joinCanBeRetriedWhileAFollowedRoomLacksTheInvite() {
+        ApiFixture otherServer = new ApiFixture("b.test");
+        ApiFixture.User cai = otherServer.registerUser("cai");
+        String roomId = cai.createRoom("{'preset':'private_chat'}");
+        cai.changeMembership(roomId, "invite", amal.id).assertOk();
+        server.pullFrom(otherServer, roomId);
+        cai.changeMembership(roomId, "invite", bo.id).assertOk();
+        Room otherRoom = otherServer.getRoom(roomId);
+        StoredEvent invite = otherRoom.getEvent(otherRoom.getLength() - 1);
+        amal.joinRoom(roomId).assertOk();
+        bo.joinRoom(roomId).assertError(403, "M_FORBIDDEN");
+        server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
+
+        bo.joinRoom(roomId).assertError(502, "M_UNKNOWN");
+
+        server.pullFrom(otherServer, roomId);
+        bo.joinRoom(roomId).assertOk();
+    }
+
     private void reactivateBo() {
         ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("bo", "correct horse"))
                 .join();

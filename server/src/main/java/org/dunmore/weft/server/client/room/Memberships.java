@@ -10,9 +10,11 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
@@ -150,7 +152,17 @@ public final class Memberships {
 
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
         validateInvite(target, content, room.getServers().isFederated());
-        StoredEvent event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
+        StoredEvent event;
+        try {
+            event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
+        } catch (UnauthorizedException e) {
+            if (sender.equals(target) && awaitsInvite(room, target)) {
+                throw new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE,
+                        "room " + room.getId() + " has not yet received the invite of " + target);
+            }
+            throw e;
+        }
         if (sender.equals(target)) {
             if (!RoomAccess.isJoined(room, target)) {
                 pendingJoins.recordLeave(target, room.getId());
@@ -158,6 +170,14 @@ public final class Memberships {
             context.gateway().deleteInvite(target, room.getId());
         }
         return event;
+    }
+
+    /** Returns whether {@code room} lacks a delivered invite of {@code userId}, which its links can still bring. */
+    private boolean awaitsInvite(Room room, String userId) {
+        return room.getServers().isJoined(context.serverName())
+                && findRemoteInvite(userId, room.getId())
+                        .filter(invite -> room.findPosition(invite.eventId()) < 0)
+                        .isPresent();
     }
 
     /** Appends a planned event of a new room, which may be the creator's join. */
