@@ -8,14 +8,12 @@ Found by a tester who reviewed the fixes. A bundle's writer regarded the origin 
 
 ## Fix
 
-A new bundle record marks the heads of a removal, and they are no evidence. Nor are heads without one of the recipient, which covers an earlier release's bundle with a kick or ban.
+A new bundle record marks the heads of a removal, and they are no evidence. Nor are heads without one of the recipient, which covers an earlier release's bundle with a kick or ban. Nor are heads that lack a kick or ban which the recipient holds, because that bundle may be a late one.
 
 ## Test
 
-`InterruptedErasureTest` missed it because its origin had one user, and each removal either followed the demotion or was canceled by it. It now also draws a second moderator's concurrent kick, a concurrent join, and a source that leaves and rejoins.
+`InterruptedErasureTest` missed it because its origin had one user, and each removal either followed the demotion or was canceled by it. It now also draws a second moderator's concurrent kick, a concurrent join, and a source that leaves and rejoins. `ErasureEvidenceTest` has the late bundle.
 
 ## Cost
 
 Bundle record 9, which earlier releases skip. Such an origin waits for the writer's next bundle with a new event, a link, or 7 days.
-
-Not closed, by reading: bundles have no order. An older bundle of the same writer that is imported afterwards, and still brings a new event, counts as evidence.

@@ -262,10 +262,25 @@ public final class IncompleteTransfers {
         BundleHeads bundle = bundleHeadsByWriter.get(writerName);
         return bundle != null
                 && !bundle.isRemoval
+                && includesRemovals(room, bundle.heads)
                 && bundle.heads.heads().stream()
                         .map(head -> room.getChains().findOrigin(head.origin()))
                         .anyMatch(origin ->
                                 origin != null && origin.getCertificate().name().equals(context.getServerName()));
+    }
+
+    /** A bundle that lacks a kick or ban of a local user can be older than the bundle that delivered it. */
+    private boolean includesRemovals(Room room, Heads heads) {
+        return room.getServers()
+                .streamRemovalPositions(context.getServerName())
+                .mapToObj(room::getEvent)
+                .filter(removal -> !Identifiers.isUserOfServer(removal.getSender(), context.getServerName()))
+                .allMatch(removal -> heads.heads().stream()
+                        .anyMatch(head -> head.sequence() >= removal.getSequence()
+                                && head.origin()
+                                        .equals(room.getOrigin(removal)
+                                                .getCertificate()
+                                                .key())));
     }
 
     /** A stream's reported count omits its backlog after a pack of duplicates. */

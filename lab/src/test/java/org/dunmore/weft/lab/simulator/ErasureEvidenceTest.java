@@ -118,6 +118,38 @@ class ErasureEvidenceTest {
         assertThat(isErased(ORIGIN)).isTrue();
     }
 
+    @Test
+    void lateBundleIsNoEvidenceForARedactionThatCameWithAKick() {
+        setModeratorLevels(50);
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN, RELAY);
+        fixture.splitNetwork(ORIGIN);
+        fixture.splitNetwork(CREATOR);
+        fixture.sendMessage(CREATOR);
+        List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, CREATOR, ORIGIN, false);
+        setModeratorLevels(0);
+        fixture.awaitEvent(RELAY, redactTarget(MODERATOR));
+        EventId kick = fixture.setMembership(RELAY, ORIGIN, "leave");
+        simulation.awaitResult(fixture.getServer(ORIGIN).getUser("newcomer").joinRoom(fixture.roomId()));
+        fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR, RELAY));
+        fixture.awaitEvent(CREATOR, kick);
+
+        importBundle(CREATOR, ORIGIN);
+        simulation.runFor(SETTLE_MILLIS);
+        BundleTransport.importBundle(fixture, ORIGIN, lateBundle);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(fixture.hasEvent(ORIGIN, kick)).isTrue();
+        assertThat(isErased(ORIGIN)).isFalse();
+    }
+
+    /** Sets the moderator's level, and makes the relay's user a second moderator. */
+    private void setModeratorLevels(int moderatorLevel) {
+        simulation.awaitResult(fixture.getUser(CREATOR)
+                .setPowerLevels(
+                        fixture.roomId(),
+                        Map.of(fixture.getUser(MODERATOR), moderatorLevel, fixture.getUser(RELAY), 50)));
+    }
+
     private void deliverBanByRelay() {
         fixture.getServer(CREATOR).kill();
         fixture.splitNetwork(ORIGIN);
