@@ -124,11 +124,8 @@ class PendingInviteTest {
         ApiFixture.User cai = otherServer.registerUser("cai");
         String roomId = cai.createRoom("{'preset':'public_chat'}");
         server.pullFrom(otherServer, roomId);
-        cai.changeMembership(roomId, "invite", bo.id).assertOk();
-        Room otherRoom = otherServer.getRoom(roomId);
-        StoredEvent invite = otherRoom.getEvent(otherRoom.getLength() - 1);
         amal.joinRoom(roomId).assertOk();
-        server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
+        deliverInviteOfBo(otherServer, cai, roomId);
         bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
 
         server.pullFrom(otherServer, roomId);
@@ -146,17 +143,22 @@ class PendingInviteTest {
         String roomId = cai.createRoom("{'preset':'private_chat'}");
         cai.changeMembership(roomId, "invite", amal.id).assertOk();
         server.pullFrom(otherServer, roomId);
-        cai.changeMembership(roomId, "invite", bo.id).assertOk();
-        Room otherRoom = otherServer.getRoom(roomId);
-        StoredEvent invite = otherRoom.getEvent(otherRoom.getLength() - 1);
         amal.joinRoom(roomId).assertOk();
         bo.joinRoom(roomId).assertError(403, "M_FORBIDDEN");
-        server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
+        deliverInviteOfBo(otherServer, cai, roomId);
 
         bo.joinRoom(roomId).assertError(502, "M_UNKNOWN");
 
         server.pullFrom(otherServer, roomId);
         bo.joinRoom(roomId).assertOk();
+    }
+
+    /** Delivers the invite without its event. */
+    private void deliverInviteOfBo(ApiFixture otherServer, ApiFixture.User inviter, String roomId) {
+        inviter.changeMembership(roomId, "invite", bo.id).assertOk();
+        Room otherRoom = otherServer.getRoom(roomId);
+        StoredEvent invite = otherRoom.getEvent(otherRoom.getLength() - 1);
+        server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
     }
 
     private void reactivateBo() {
