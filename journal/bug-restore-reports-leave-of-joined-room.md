@@ -3,6 +3,6 @@
 - **Found by:** a reviewer of the recovery fixes.
 - **Symptom:** `/sync` had a joined room in `leave` until the heal, if an invite to it had ended before the backup.
 - **Cause:** A token whose list of invites is lost gets all recorded ends, but the disk lacked the later join.
-- **Fix:** An end from before the server's start waits while the room may lack events, for local and remote invites. Later ends do not wait, because a server that is down can keep that condition true for days. Forgotten rooms are skipped.
-- **Test:** `RolledBackTokenTest.inviteThatEndedBeforeTheBackupEndsNoLaterJoin` and `endOfARemoteInviteWaitsForTheRecoveryOnlyIfItPrecedesTheStart`; `EndedInviteTest`.
-- **Cost:** A client keeps an ended remote invite if the server restarts between that end and the client's next sync, and another invite ends before the recovery does. A token has one number for all ends, so the later one skips the earlier.
+- **Fix:** An end from before the server's start waits while the room may lack events, for local and remote invites. Later ends do not wait, because a server that is down can keep that condition true for days. The token counts the waiting ends; with its one number alone, a later end skipped them. Forgotten rooms are skipped.
+- **Test:** `RolledBackTokenTest.inviteThatEndedBeforeTheBackupEndsNoLaterJoin` and `endOfARemoteInviteWaitsForTheRecoveryOnlyIfItPrecedesTheStart`, `laterEndOfARemoteInviteIsSentOnceAndSkipsNoWaitingOne`; `EndedInviteTest`.
+- **Cost:** One more byte in a token whose list was lost. An invite that ended before the start stays listed until the recovery ends.

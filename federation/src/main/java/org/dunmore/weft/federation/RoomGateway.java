@@ -41,11 +41,7 @@ public interface RoomGateway {
     List<RemoteInvite> getInvites(String userId);
 
     /** {@code number} counts the ended invites of one user. {@code isSinceStart} is false for an end that the disk had at the start. */
-    record EndedInvite(int number, RoomId roomId, boolean isSinceStart) {
-        public EndedInvite(int number, RoomId roomId) {
-            this(number, roomId, true);
-        }
-    }
+    record EndedInvite(int number, RoomId roomId, boolean isSinceStart) {}
 
     /** Returns the latest withdrawn or answered remote invites of {@code userId} from {@code startNumber} on, in order. */
     List<EndedInvite> listEndedInvites(String userId, int startNumber);

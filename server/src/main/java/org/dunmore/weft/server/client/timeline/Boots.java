@@ -128,7 +128,8 @@ final class Boots {
                 hasLostData ? token.latestJoinTimestamp() : token.replayTimestamp(),
                 pendingRooms,
                 token.invites(),
-                hasLostData ? token.rewindEndedInvites() : token.endedInviteNumber());
+                hasLostData ? token.rewindEndedInvites() : token.endedInviteNumber(),
+                hasLostData ? 0 : token.waitingInviteCount());
     }
 
     private static @Nullable RoomCursor limitCursor(@Nullable RoomCursor cursor, Lengths lengths) {

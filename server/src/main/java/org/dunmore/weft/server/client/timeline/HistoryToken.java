@@ -50,7 +50,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
             SyncToken token = reader.services().tokens().parseToken(text, reader.viewer(), parameterName);
             // A rollback lowers the token's positions, and the events that preceded it can return at any later
             // position.
-            return isUpperEnd && token.kind() == SyncToken.Kind.ROLLED_BACK ? UNBOUNDED : fromSyncToken(token, reader);
+            return isUpperEnd && token.hasLoweredPositions() ? UNBOUNDED : fromSyncToken(token, reader);
         }
         Matcher matcher = SYNTAX.matcher(text);
         try {

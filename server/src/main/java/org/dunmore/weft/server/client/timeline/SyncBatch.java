@@ -62,6 +62,7 @@ final class SyncBatch {
     private long deadlineNanos;
     private long latestJoinTimestamp;
     private int endedInviteNumber;
+    private int waitingInviteCount;
     private boolean hasBacklog;
 
     private record PlannedRoom(SyncRoom room, RoomProgress progress, int backlog) {}
@@ -139,7 +140,8 @@ final class SyncBatch {
                 since.replayTimestamp(),
                 pendingRooms,
                 response.invites.selectInvites(),
-                endedInviteNumber);
+                endedInviteNumber,
+                waitingInviteCount);
     }
 
     /** Returns whether a request with the next token would find work without a new event. */
@@ -405,18 +407,22 @@ final class SyncBatch {
     }
 
     /**
-     * A lost join may follow an invite that ended before this boot, so that end waits for the room's recovery. An end of this
-     * boot does not wait. It also skips the waiting ones, because a token has only one number.
+     * A lost join may follow an invite that ended before this boot, so that end waits for the room's recovery, and the later
+     * ends from before this boot wait with it. An end of this boot does not wait.
      */
     private void readEndedRemoteInvites() {
-        boolean isWaiting = false;
-        for (RoomGateway.EndedInvite invite : registry.listEndedInvites(user, endedInviteNumber)) {
-            if (!invite.isSinceStart() && (isWaiting || registry.mayLackEvents(invite.roomId()))) {
-                isWaiting = true;
-                continue;
+        int startNumber = Math.max(0, since.endedInviteNumber() - since.waitingInviteCount());
+        for (RoomGateway.EndedInvite invite : registry.listEndedInvites(user, startNumber)) {
+            boolean isWaiting =
+                    !invite.isSinceStart() && (waitingInviteCount > 0 || registry.mayLackEvents(invite.roomId()));
+            boolean isReported = invite.isSinceStart() && invite.number() < since.endedInviteNumber();
+            if (isWaiting || waitingInviteCount > 0) {
+                waitingInviteCount++;
             }
             Room room = services.rooms().findRoom(invite.roomId());
-            if (room == null || !services.openReader(viewer, room).isForgotten()) {
+            if (!isWaiting
+                    && !isReported
+                    && (room == null || !services.openReader(viewer, room).isForgotten())) {
                 endedInviteRoomIds.add(invite.roomId());
             }
             endedInviteNumber = invite.number() + 1;

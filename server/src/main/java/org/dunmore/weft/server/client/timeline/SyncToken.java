@@ -16,6 +16,7 @@ import org.dunmore.weft.core.event.RoomId;
  * @param invites for each room with a pending invite or knock, the hash code of that event's ID
  * @param endedInviteNumber {@link #ALL_INVITES_KNOWN}, unless the stored {@code invites} of an earlier token were lost. The
  *     client is then told of every invite that ends, and has been told of the remote ones below this number
+ * @param waitingInviteCount how many of the last ends below {@code endedInviteNumber} may still wait for a recovery
  */
 record SyncToken(
         Kind kind,
@@ -25,14 +26,15 @@ record SyncToken(
         long replayTimestamp,
         Map<Integer, RoomProgress> pendingRooms,
         Map<RoomId, Integer> invites,
-        int endedInviteNumber) {
+        int endedInviteNumber,
+        int waitingInviteCount) {
     /** The change number of an initial sync. The number 0 is that of an empty disk. */
     static final long INITIAL_NUMBER = -1;
 
     static final int ALL_INVITES_KNOWN = -1;
 
     static final SyncToken INITIAL =
-            new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of(), ALL_INVITES_KNOWN);
+            new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of(), ALL_INVITES_KNOWN, 0);
 
     /** The heap that an entry of {@code pendingRooms} or {@code invites} takes. */
     private static final int ENTRY_BYTES = 128;
@@ -60,6 +62,11 @@ record SyncToken(
         return cursor != null
                 ? cursor.position()
                 : changeLog.getVersion(roomNumber, number).length();
+    }
+
+    /** Returns whether the positions may be lower than those at which the token was issued. */
+    boolean hasLoweredPositions() {
+        return kind == Kind.ROLLED_BACK || (kind == Kind.CURSOR_LIST && replayTimestamp > 0);
     }
 
     boolean hasUnknownInvites() {

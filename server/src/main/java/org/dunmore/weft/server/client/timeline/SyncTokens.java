@@ -62,7 +62,7 @@ final class SyncTokens {
             section.writeInt(hash);
         });
         if (token.hasUnknownInvites()) {
-            section.writeInt(token.endedInviteNumber());
+            section.writeInt(token.endedInviteNumber()).writeByte(token.waitingInviteCount());
         }
         sections.writeSection(viewer.userId(), section.toByteArray(), writer);
         writer.writeBytes(computeTag(mac, viewer, writer.getBuffer(), writer.size()));
@@ -102,7 +102,8 @@ final class SyncTokens {
                     joinTimestamp,
                     Map.of(),
                     token.invites(),
-                    token.rewindEndedInvites());
+                    token.rewindEndedInvites(),
+                    0);
         }
         requireTag(tag, computeTag(createMac(boot.key()), viewer, bytes, taggedLength));
         return boots.limitToken(token, boot);
@@ -119,13 +120,14 @@ final class SyncTokens {
         byte[] inviteBytes = sections.readSection(viewer.userId(), reader);
         Map<RoomId, Integer> invites = new HashMap<>();
         ByteReader inviteReader = new ByteReader(inviteBytes == null ? new byte[0] : inviteBytes);
-        while (inviteReader.getRemaining() > Integer.BYTES) {
+        while (inviteReader.getRemaining() > Integer.BYTES + Byte.BYTES) {
             invites.put(RoomId.read(inviteReader), inviteReader.readInt());
         }
         int endedInviteNumber = inviteBytes == null ? 0 : SyncToken.ALL_INVITES_KNOWN;
         if (inviteReader.getRemaining() > 0) {
             endedInviteNumber = Math.max(0, inviteReader.readInt());
         }
+        int waitingInviteCount = inviteReader.getRemaining() > 0 ? inviteReader.readByte() : 0;
         if (roomBytes == null) {
             return new SyncToken(
                     SyncToken.Kind.ROLLED_BACK,
@@ -135,7 +137,8 @@ final class SyncTokens {
                     latestJoinTimestamp,
                     Map.of(),
                     invites,
-                    endedInviteNumber);
+                    endedInviteNumber,
+                    waitingInviteCount);
         }
         Map<Integer, RoomProgress> pendingRooms = new HashMap<>();
         ByteReader roomReader = new ByteReader(roomBytes);
@@ -150,7 +153,8 @@ final class SyncTokens {
                 replayTimestamp,
                 pendingRooms,
                 invites,
-                endedInviteNumber);
+                endedInviteNumber,
+                waitingInviteCount);
     }
 
     private static SyncToken readCursorList(ByteReader reader) {
@@ -175,7 +179,8 @@ final class SyncTokens {
                 replayTimestamp,
                 rooms,
                 invites,
-                SyncToken.ALL_INVITES_KNOWN);
+                SyncToken.ALL_INVITES_KNOWN,
+                0);
     }
 
     private static byte[] computeTag(Mac mac, Viewer viewer, byte[] bytes, int length) {

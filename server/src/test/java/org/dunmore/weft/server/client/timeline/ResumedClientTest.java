@@ -95,7 +95,7 @@ class ResumedClientTest extends TwoServerRoom {
         client.catchUp();
         west.restartServer(west.copyStore());
         if (isRemote) {
-            west.endedInvites = List.of(new RoomGateway.EndedInvite(0, roomIds.getFirst()));
+            west.endedInvites = List.of(new RoomGateway.EndedInvite(0, roomIds.getFirst(), true));
         } else {
             roomIds.forEach(roomId -> west.pullFrom(east, roomId));
         }

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.event.RoomId;
@@ -89,6 +90,27 @@ class RolledBackTokenTest extends TwoServerRoom {
         assertThat(client.section).isEqualTo("leave");
     }
 
+    @Test
+    void laterEndOfARemoteInviteIsSentOnceAndSkipsNoWaitingOne() {
+        MemoryStore backup = west.copyStore();
+        RoomId roomId = creator.createRoom(bob);
+        creator.setMembership(roomId, dave, "invite");
+        SyncClient client = restoreWithLostInvites(backup, roomId);
+        west.endedInvites = List.of(new EndedInvite(0, roomId, false), new EndedInvite(1, room, true));
+        assertThat(syncLeftRoomIds(client)).containsExactly(room.toString());
+        assertThat(syncLeftRoomIds(client)).isEmpty();
+
+        west.recovery = new FinishedRecovery();
+        assertThat(syncLeftRoomIds(client)).containsExactly(roomId.toString());
+        assertThat(syncLeftRoomIds(client)).isEmpty();
+    }
+
+    private Collection<String> syncLeftRoomIds(SyncClient client) {
+        var response = dave.get("/sync?since=" + client.token).assertOk();
+        client.token = response.required("next_batch").stringValue();
+        return response.at("/rooms/leave").propertyNames();
+    }
+
     /** Returns a client whose token has a stored list of invites that {@code backup} lacks. The recovery stays unfinished. */
     private SyncClient restoreWithLostInvites(MemoryStore backup, RoomId roomId) {
         for (int index = 0; index < 3; index++) {
@@ -108,6 +130,6 @@ class RolledBackTokenTest extends TwoServerRoom {
     private SyncToken createPendingToken(long pendingChangeNumber) {
         Map<Integer, RoomProgress> pendingRooms =
                 Map.of(west.getRoom(room).getNumber(), new RoomProgress(pendingChangeNumber, 0, null));
-        return new SyncToken(SyncToken.Kind.EXACT, 10, 0, 0, 0, pendingRooms, Map.of(), SyncToken.ALL_INVITES_KNOWN);
+        return new SyncToken(SyncToken.Kind.EXACT, 10, 0, 0, 0, pendingRooms, Map.of(), SyncToken.ALL_INVITES_KNOWN, 0);
     }
 }

@@ -160,6 +160,18 @@ class SyncTokenTest extends TwoServerRoom {
                 .isEmpty();
     }
 
+    @Test
+    void tokenOfTheFirstReleaseExcludesNothingAsAnUpperEndAfterARestore() throws GeneralSecurityException {
+        var backup = west.copyStore();
+        carol.sendText(room, "returned");
+        west.pullFrom(east, room);
+        String token = formatCursorList(west.getRoom(room), west.wallMillis - 1);
+        west.restartServer(backup);
+        west.pullFrom(east, room);
+
+        assertThat(TestUser.listTexts(alice.readPages(room, token, "dir=b"))).containsExactly("returned");
+    }
+
     /** Returns the token that the first release gave to a client of alice that had all of {@code joinedRoom}. */
     private String formatCursorList(Room joinedRoom, long latestJoinTimestamp) throws GeneralSecurityException {
         long bootId =
