@@ -79,7 +79,12 @@ public final class Room {
     /** See {@link RoomRegistry#setHiddenMemberPredicate}. */
     public boolean isMemberHidden(String userId) {
         StateEvent member = getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null && registry.isMemberHidden(this, member);
+        return member != null && isMemberHidden(member);
+    }
+
+    /** Returns whether {@code member}, a current or a replaced member event, gives its user no access. */
+    public boolean isMemberHidden(StateEvent member) {
+        return registry.isMemberHidden(this, member);
     }
 
     /** Returns the number of stored events, merge and inert events included. */

@@ -47,7 +47,9 @@ public final class ReadAccess {
         this.restrictedRoom = restrictedRoom;
         memberEvent =
                 room.isMemberHidden(userId) ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
-        departure = Memberships.findDeparture(memberEvent);
+        StateEvent removal = Memberships.findDeparture(memberEvent);
+        // The removal of a hidden join may be late, and would give the events that arrived while it waited.
+        departure = removal == null || room.isMemberHidden(requireNonNull(removal.getReplacedEvent())) ? null : removal;
     }
 
     /**
@@ -171,7 +173,8 @@ public final class ReadAccess {
 
     private boolean permitsMembership(HistoryVisibility setting, int frontier) {
         StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
-        Membership membership = member == null ? Membership.NONE : member.getMembership();
+        Membership membership =
+                member == null || room.isMemberHidden(member) ? Membership.NONE : member.getMembership();
         return membership == Membership.JOIN
                 || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);
     }

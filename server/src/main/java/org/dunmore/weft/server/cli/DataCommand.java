@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.wire.MediaId;
@@ -168,13 +169,11 @@ abstract class DataCommand implements Callable<Integer> {
                 DataDirectories.copyFiles(source, staging);
                 new MediaDirectory(source).copyUploads(staging);
                 String message = "Restored " + verifyDirectory(staging, config);
-                String serverName = PemFiles.readIdentity(config, PemFiles.readTrustRoot(config))
-                        .certificate()
-                        .name();
+                ServerIdentity identity = PemFiles.readIdentity(config, PemFiles.readTrustRoot(config));
                 String warning;
                 try (Database database = new Database(staging)) {
                     database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
-                    ReplacedData replaced = new ReplacedData(dataDirectory, database, config.media(), serverName);
+                    ReplacedData replaced = new ReplacedData(dataDirectory, database, config.media(), identity);
                     warning = replaced.copyLaterChanges();
                     replaced.copyMissingUploads(staging);
                 }

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.account.Accounts;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The data directory that a restore replaces, as the source of what followed the backup and no peer can return. */
-record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, String serverName) {
+record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, ServerIdentity identity) {
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedData.class);
 
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
@@ -77,6 +79,8 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
         addUnlistedUploads();
         if (!continues) {
+            restored.applyWrites(target -> Accounts.keepCurrentMemberships(
+                    source, () -> new RoomRegistry(source, identity, System::currentTimeMillis).getRooms(), target));
             return formatWarning(
                     "the previous data does not continue the backup, so only its deactivations, revocations,"
                             + " erasure codes and uploads are kept");
@@ -103,7 +107,9 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     private void addUnlistedUploads() {
         restored.applyWrites(target -> {
             try {
-                new MediaDirectory(directory).addUnlistedUploads(target, mediaConfig, serverName);
+                new MediaDirectory(directory)
+                        .addUnlistedUploads(
+                                target, mediaConfig, identity.certificate().name());
             } catch (IOException e) {
                 LOG.error("cannot list the uploads in {}", directory, e);
             }

@@ -7,8 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.config.MediaConfig;
@@ -60,12 +65,43 @@ class ReplacedDataTest {
         Files.copy(live.resolve("IDENTITY"), snapshot.resolve("IDENTITY"));
 
         try (Database restored = new Database(backup)) {
-            String report =
-                    new ReplacedData(snapshot, restored, new MediaConfig(1, 1, 1, 1), "north").copyLaterChanges();
+            String report = new ReplacedData(snapshot, restored, new MediaConfig(1, 1, 1, 1), createIdentity())
+                    .copyLaterChanges();
 
             assertThat(report).contains("does not continue the backup");
             assertThat(listCredentials(restored)).isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reactivation", "password", "token"})
+    void changeAfterAnUpgradeFollowsAFormat5Backup(String change) {
+        KeyValueStore older = new MemoryStore();
+        KeyValueStore upgraded = new MemoryStore();
+        for (KeyValueStore store : List.of(older, upgraded)) {
+            putAccount(store, "@alice:north", "argon2id");
+            putAccount(store, "@nurse:north", "deactivated");
+            new JsonTable(store, Table.REGISTRATION_TOKENS).put(JsonFields.createObject(), "token");
+        }
+        Accounts.markDeactivationsUnconfirmed(older);
+        JsonTable accounts = new JsonTable(upgraded, Table.ACCOUNTS);
+        ObjectNode account = JsonFields.createObject().put("argon2id", "new").put("password_format", 6);
+        switch (change) {
+            case "reactivation" -> {
+                account.putArray("deactivation_ids").add("0");
+                accounts.put(account.put("user_id", "@nurse:north"), "@nurse:north");
+            }
+            case "password" -> accounts.put(account.put("user_id", "@alice:north"), "@alice:north");
+            default -> new JsonTable(upgraded, Table.REGISTRATION_TOKENS).delete("token");
+        }
+
+        assertThat(Accounts.hasCurrentCredentials(upgraded, older)).isTrue();
+    }
+
+    private static ServerIdentity createIdentity() {
+        SigningKey key = SigningKey.generate();
+        return new ServerIdentity(
+                new CertificateAuthority(SigningKey.generate()).issueCertificate("north", key.getPublicKey(), 1), key);
     }
 
     private static void putAccount(KeyValueStore store, String userId, String field) {

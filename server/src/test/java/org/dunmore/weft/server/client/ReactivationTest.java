@@ -199,6 +199,114 @@ class ReactivationTest {
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"leave", "kick", "invite"})
+    void lateRemovalGivesNoMessageToTheNextHolder(String change) {
+        String roomId = createPrivateRoomWithNurse();
+        restoreBackup(createBackup());
+        deactivateNurse();
+        getModerator().sendText(roomId, "secret").assertOk();
+        if (change.equals("kick")) {
+            getModerator().changeMembership(roomId, "kick", NURSE_ID).assertOk();
+        }
+        healAndSweep();
+        reactivateNurse();
+        if (change.equals("invite")) {
+            inviteNurse(roomId);
+            getNurse().post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        }
+
+        assertNoAccess(roomId);
+    }
+
+    @Test
+    void hiddenRoomThatIsJoinedAgainSyncsWithItsState() {
+        String roomId = createRoom("public_chat");
+        getNurse().joinRoom(roomId).assertOk();
+        restoreBackup(createBackup());
+        deactivateNurse();
+        reactivateNurse();
+        String token = getNurse().get("/sync").assertOk().path("next_batch").stringValue();
+
+        getNurse().joinRoom(roomId).assertOk();
+
+        assertThat(getNurse()
+                        .get("/sync?since=" + token)
+                        .assertOk()
+                        .at("/rooms/join")
+                        .toString())
+                .contains(EventTypes.CREATE);
+    }
+
+    @Test
+    void userSearchOmitsAHiddenRoom() {
+        createPrivateRoomWithNurse();
+        String query = "{'search_term':'owner'}";
+        assertThat(getNurse().post("/user_directory/search", query).assertOk().path("results"))
+                .hasSize(1);
+        restoreBackup(createBackup());
+        deactivateNurse();
+        reactivateNurse();
+
+        assertThat(getNurse().post("/user_directory/search", query).assertOk().path("results"))
+                .isEmpty();
+    }
+
+    @Test
+    void restoreKeepsTheJoinsOfDataThatLackedTheDeactivation() {
+        String roomId = createRoom("public_chat");
+        String olderToken = nurseToken;
+        MemoryStore olderBackup = createBackup();
+        deactivateNurse();
+        reactivateNurse();
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        south.new User(NURSE_ID, olderToken).joinRoom(roomId).assertOk();
+        exchangeEvents();
+
+        ApiFixture.runOnLoop(() -> Accounts.keepCurrentMemberships(south.store, south.rooms::getRooms, backup));
+        startServer(backup);
+        healAndSweep();
+
+        getNurse().sendText(roomId, "hello").assertOk();
+        deactivateNurse();
+        exchangeEvents();
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void erasedJoinThatReturnsAfterAReactivationIsEnded() {
+        assertErasedJoinIsEnded(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "an erased join lists no deactivation, and a restart loses the order of the deactivation and the loss")
+    void erasedJoinThatReturnsAfterARestartIsEnded() {
+        assertErasedJoinIsEnded(true);
+    }
+
+    private void assertErasedJoinIsEnded(boolean restarts) {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        inviteNurse(roomId);
+        getNurse().joinRoom(roomId).assertOk();
+        exchangeEvents();
+        restoreBackup(backup);
+        deactivateNurse();
+        reactivateNurse();
+        if (restarts) {
+            startServer(south.store);
+        }
+
+        exchangeEvents();
+        Room room = south.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> room.eraseContent(
+                room.getCurrentState().get(EventTypes.MEMBER, NURSE_ID).getPosition(), null));
+
+        assertNoAccess(roomId);
+    }
+
     /** Random operations, and a model of the memberships that they must and may leave. */
     private final class RandomHistory {
         private final Random random;
@@ -308,6 +416,14 @@ class ReactivationTest {
         roomIds.add(roomId);
         south.pullFrom(north, roomId);
         getModerator().joinRoom(roomId).assertOk();
+        exchangeEvents();
+        return roomId;
+    }
+
+    private String createPrivateRoomWithNurse() {
+        String roomId = createRoom("private_chat");
+        inviteNurse(roomId);
+        getNurse().joinRoom(roomId).assertOk();
         exchangeEvents();
         return roomId;
     }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -51,6 +52,9 @@ public final class Accounts {
     /** Repeats that time in a member event whose timestamp precedes it, because the clock has stepped back. */
     private static final String REGISTRATION_CONTENT_KEY = "org.dunmore.weft.registration_ts";
 
+    /** Marks a password that data format 6 or later has set, so one that is newer than that of any format 5 backup. */
+    private static final String PASSWORD_FORMAT = "password_format";
+
     /** Marks an account that a client registered although a lost account had its user ID. */
     private static final String LOCKED = "locked";
 
@@ -62,6 +66,8 @@ public final class Accounts {
 
     /** The users whose registration or deactivation follows all lost events, whatever the timestamps are. */
     private final Set<String> changedAfterLossUserIds = new HashSet<>();
+
+    private final Set<String> deactivatedSinceStartUserIds = new HashSet<>();
 
     private Runnable deactivationListener = () -> {};
     private Consumer<String> reactivationListener = _ -> {};
@@ -97,6 +103,46 @@ public final class Accounts {
         });
     }
 
+    /**
+     * Keeps the memberships of the users who are active in both {@code source} and {@code target}, the store of a stopped
+     * server. Data that does not continue {@code target} may lack a deactivation, so its joins cannot list that ID.
+     */
+    public static void keepCurrentMemberships(
+            KeyValueStore source, Supplier<List<Room>> sourceRooms, KeyValueStore target) {
+        JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
+        List<Room> rooms = null;
+        for (ObjectNode account : targetAccounts.list()) {
+            String userId = account.get("user_id").stringValue();
+            Deactivations known = Deactivations.readFrom(account);
+            ObjectNode other = new JsonTable(source, Table.ACCOUNTS).find(userId);
+            if (known != null && known.isActive() && other != null && !other.has(Deactivations.DEACTIVATED)) {
+                rooms = rooms == null ? sourceRooms.get() : rooms;
+                Deactivations copied = Deactivations.readFrom(other);
+                List<EventId> eventIds = rooms.stream()
+                        .flatMap(room -> listEventsToKeep(room, userId, copied, known).stream())
+                        .toList();
+                targetAccounts.put(known.appendKeptEvents(eventIds).writeTo(account), userId);
+            }
+        }
+    }
+
+    /** Lists the user's latest consecutive joins or knocks that {@code known} ends and {@code copied} does not. */
+    private static List<EventId> listEventsToKeep(
+            Room room, String userId, @Nullable Deactivations copied, Deactivations known) {
+        List<EventId> eventIds = new ArrayList<>();
+        for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
+                event != null
+                        && (event.getMembership() == Membership.JOIN || event.getMembership() == Membership.KNOCK);
+                event = event.getReplacedEvent()) {
+            EventBody body = room.getEvent(event.getPosition()).getBody();
+            if (known.endsMembership(event.getId(), body)
+                    && (copied == null || !copied.endsMembership(event.getId(), body))) {
+                eventIds.add(event.getId());
+            }
+        }
+        return eventIds;
+    }
+
     /** Records in the store of a stopped server that a lost reactivation may have followed each deactivation. */
     public static void markDeactivationsUnconfirmed(KeyValueStore store) {
         JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
@@ -128,11 +174,15 @@ public final class Accounts {
     public static boolean hasCurrentCredentials(KeyValueStore source, KeyValueStore target) {
         JsonTable sourceAccounts = new JsonTable(source, Table.ACCOUNTS);
         List<ObjectNode> targetAccounts = new JsonTable(target, Table.ACCOUNTS).list();
+        boolean hasCurrentPasswords = true;
         for (ObjectNode account : targetAccounts) {
             ObjectNode other = sourceAccounts.find(account.get("user_id").stringValue());
-            if (other == null || (account.has(Deactivations.DEACTIVATED) && !other.has(Deactivations.DEACTIVATED))) {
+            if (other == null || (account.has(Deactivations.DEACTIVATED) && Deactivations.readFrom(other) == null)) {
                 return false;
             }
+            hasCurrentPasswords &= other.has(PASSWORD_FORMAT)
+                    || Deactivations.hasIds(other)
+                    || Objects.equals(account.get("argon2id"), other.get("argon2id"));
         }
         long addedLoginCount = new Counter(source, Devices.COUNTER_NAME).getValue()
                 - new Counter(target, Devices.COUNTER_NAME).getValue();
@@ -144,10 +194,11 @@ public final class Accounts {
         if (endedLoginCount != 0) {
             return endedLoginCount > 0;
         }
+        // A registration token that only target has counts as deleted, because a revived one would grant access.
         return sourceAccounts.list().size() > targetAccounts.size()
-                || Stream.of(Table.ACCOUNTS, Table.REGISTRATION_TOKENS)
-                        .allMatch(table ->
-                                new JsonTable(source, table).list().equals(new JsonTable(target, table).list()));
+                || (hasCurrentPasswords
+                        && Set.copyOf(new JsonTable(target, Table.REGISTRATION_TOKENS).list())
+                                .containsAll(new JsonTable(source, Table.REGISTRATION_TOKENS).list()));
     }
 
     /** Creates an account for the operator, even one that stored history names, and returns the user ID. */
@@ -180,6 +231,7 @@ public final class Accounts {
         String userId = getExistingUserId(localpart);
         storeAccount(createAccount(userId, Deactivations.appendDeactivation(deactivationsByUser.get(userId))), null);
         changedAfterLossUserIds.add(userId);
+        deactivatedSinceStartUserIds.add(userId);
         devices.deleteAllDevices(userId, null);
         deactivationListener.run();
         return userId;
@@ -389,6 +441,9 @@ public final class Accounts {
                             + " Repeat \"weft user reactivate\" or \"weft user deactivate\"",
                     userId);
             storeAccount(account.put(Deactivations.UNCONFIRMED, true), null);
+        } else if (deactivations != null && deactivatedSinceStartUserIds.contains(userId) && isJoin(event)) {
+            // An erasure removes the IDs that order the join before the deactivation.
+            recordEndedEvents(userId, List.of(event.getId()));
         }
     }
 
@@ -443,7 +498,8 @@ public final class Accounts {
 
     private void storeAccount(ObjectNode account, @Nullable ObjectNode passwordHash) {
         String userId = account.get("user_id").stringValue();
-        accounts.put(passwordHash == null ? account : account.set("argon2id", passwordHash), userId);
+        accounts.put(
+                passwordHash == null ? account : account.put(PASSWORD_FORMAT, 6).set("argon2id", passwordHash), userId);
         cacheDeactivations(account);
     }
 

@@ -18,15 +18,22 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param ids the IDs of the latest deactivations, oldest first
  * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
+ * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost it
  * @param isActive whether a reactivation has followed the last deactivation
  * @param isUnconfirmed whether a lost reactivation may have followed it
  */
-record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActive, boolean isUnconfirmed) {
+record Deactivations(
+        List<String> ids,
+        Set<String> endedEventIds,
+        Set<String> keptEventIds,
+        boolean isActive,
+        boolean isUnconfirmed) {
     static final String DEACTIVATED = "deactivated";
     static final String UNCONFIRMED = "unconfirmed";
 
     private static final String IDS = "deactivation_ids";
     private static final String ENDED_EVENT_IDS = "ended_event_ids";
+    private static final String KEPT_EVENT_IDS = "kept_event_ids";
     private static final String CONTENT_KEY = "org.dunmore.weft.deactivations";
 
     /** Stands for a deactivation of data format 5 or earlier. A join after its reactivation may list no ID. */
@@ -34,7 +41,7 @@ record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActi
 
     private static final int ID_BYTES = 6;
     private static final int MAX_ID_COUNT = 64;
-    private static final int MAX_ENDED_EVENT_COUNT = 4096;
+    private static final int MAX_EVENT_COUNT = 4096;
 
     /** Returns null if {@code account} is null or records no deactivation. */
     static @Nullable Deactivations readFrom(@Nullable ObjectNode account) {
@@ -44,8 +51,14 @@ record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActi
         return new Deactivations(
                 account.has(IDS) ? readStrings(account.get(IDS)) : List.of(LEGACY_ID),
                 new LinkedHashSet<>(readStrings(account.path(ENDED_EVENT_IDS))),
+                new LinkedHashSet<>(readStrings(account.path(KEPT_EVENT_IDS))),
                 !account.has(DEACTIVATED),
                 account.has(UNCONFIRMED));
+    }
+
+    /** Returns whether data format 6 or later has recorded a deactivation or a reactivation in {@code account}. */
+    static boolean hasIds(ObjectNode account) {
+        return account.has(IDS);
     }
 
     static Deactivations appendDeactivation(@Nullable Deactivations earlier) {
@@ -55,6 +68,7 @@ record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActi
                         Stream.of(Secrets.createToken(ID_BYTES)),
                         MAX_ID_COUNT),
                 earlier == null ? Set.of() : earlier.endedEventIds,
+                Set.of(),
                 false,
                 false);
     }
@@ -62,18 +76,21 @@ record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActi
     /** Returns null for a deactivation whose ended joins cannot be told from those of a lost reactivation. */
     @Nullable
     Deactivations appendReactivation() {
-        return isUnconfirmed && isLegacy() ? null : new Deactivations(ids, endedEventIds, true, false);
+        return isUnconfirmed && isLegacy() ? null : new Deactivations(ids, endedEventIds, keptEventIds, true, false);
     }
 
     Deactivations appendEndedEvents(Collection<EventId> eventIds) {
-        List<String> allIds =
-                appendValues(endedEventIds, eventIds.stream().map(EventId::toString), MAX_ENDED_EVENT_COUNT);
-        return new Deactivations(ids, new LinkedHashSet<>(allIds), isActive, isUnconfirmed);
+        return new Deactivations(ids, appendEventIds(endedEventIds, eventIds), keptEventIds, isActive, isUnconfirmed);
+    }
+
+    Deactivations appendKeptEvents(Collection<EventId> eventIds) {
+        return new Deactivations(ids, endedEventIds, appendEventIds(keptEventIds, eventIds), isActive, isUnconfirmed);
     }
 
     ObjectNode writeTo(ObjectNode account) {
         ids.forEach(account.putArray(IDS)::add);
         endedEventIds.forEach(account.putArray(ENDED_EVENT_IDS)::add);
+        keptEventIds.forEach(account.putArray(KEPT_EVENT_IDS)::add);
         if (!isActive) {
             account.put(DEACTIVATED, true);
         }
@@ -94,7 +111,7 @@ record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActi
         if (endedEventIds.contains(eventId.toString())) {
             return true;
         }
-        return isOrderKnown(body) ? !isListedIn(body) : isConfirmed();
+        return !keptEventIds.contains(eventId.toString()) && (isOrderKnown(body) ? !isListedIn(body) : isConfirmed());
     }
 
     /** Returns whether {@code body} shows if it precedes or follows the last deactivation. */
@@ -119,6 +136,10 @@ record Deactivations(List<String> ids, Set<String> endedEventIds, boolean isActi
 
     private static List<String> readStrings(JsonNode array) {
         return array.valueStream().map(value -> value.stringValue("")).toList();
+    }
+
+    private static Set<String> appendEventIds(Set<String> values, Collection<EventId> eventIds) {
+        return new LinkedHashSet<>(appendValues(values, eventIds.stream().map(EventId::toString), MAX_EVENT_COUNT));
     }
 
     private static List<String> appendValues(Collection<String> values, Stream<String> newValues, int maxCount) {

@@ -94,7 +94,7 @@ public final class UserSearch {
 
         private void examineRoom(Room room) {
             RoomState state = room.getCurrentState();
-            if (state.getMembership(searcherId) == Membership.JOIN
+            if ((state.getMembership(searcherId) == Membership.JOIN && !room.isMemberHidden(searcherId))
                     || (state.getJoinRule().equals("public")
                             && state.getMembership(searcherId) != Membership.BAN
                             && room.getServers().isJoined(context.serverName()))) {
