@@ -19,8 +19,8 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 
 | Bug | Test | Result |
 |---|---|---|
-| [Many old parents](history-order.md) | `OldParentsTest` | Each parent reads 1.7 kB from the store among 16,384 events, and 60 kB among 262,144 |
-| [A costly pack](hostile-servers.md#one-pack-could-stall-a-server) | `CostlyPackTest` | One send waits for 2.0 s of counted work, for 1 |
+| [Many old parents](bug-old-parents-stall-import.md) | `OldParentsTest.costOfAnOldParentDoesNotGrowWithTheRoom` | Each parent reads 0.3 kB from the store among 16,384 events, and 4.7 kB among 262,144, for 4 |
+| [A costly pack](bug-costly-pack-blocks-sends.md) | `CostlyPackTest.everyStateEventWaitsForAtMostASecondOfResolution` | The second state event waits for the whole pack |
 
 ## Wrong answers and security
 

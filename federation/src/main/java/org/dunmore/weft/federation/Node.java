@@ -310,10 +310,18 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareSend(RoomId roomId) {
-        return recovery.prepareSend(roomId).thenCompose(_ -> {
-            RoomReplica replica = replicator.findReplica(roomId);
-            return replica == null ? CompletableFuture.completedFuture(null) : replica.prepareSend();
-        });
+        return recovery.prepareSend(roomId).thenCompose(_ -> awaitReplica(roomId, RoomReplica::prepareSend));
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareMessage(RoomId roomId) {
+        return recovery.prepareSend(roomId).thenCompose(_ -> awaitReplica(roomId, RoomReplica::prepareMessage));
+    }
+
+    private CompletableFuture<Void> awaitReplica(
+            RoomId roomId, Function<RoomReplica, CompletableFuture<Void>> preparation) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        return replica == null ? CompletableFuture.completedFuture(null) : preparation.apply(replica);
     }
 
     @Override

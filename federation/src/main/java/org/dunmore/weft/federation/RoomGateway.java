@@ -21,6 +21,11 @@ public interface RoomGateway {
      */
     CompletableFuture<Void> prepareSend(RoomId roomId);
 
+    /** Like {@link #prepareSend}, for events without a state key, which need not wait for a pack's authorization. */
+    default CompletableFuture<Void> prepareMessage(RoomId roomId) {
+        return prepareSend(roomId);
+    }
+
     /**
      * Completes when this server holds the room's history, so that the caller can author the join of {@code userId}.
      * It is already complete if a local user is joined. Fails with {@link RemoteFailureException}.

@@ -38,6 +38,7 @@ final class EventLog {
     private int length;
     private int flushedLength;
     private int flushedTailBytes;
+    private long loadCount;
 
     EventLog(KeyValueStore store, int roomNumber, RoomCaches caches, StateGraph stateGraph) {
         this.stateGraph = stateGraph;
@@ -65,6 +66,11 @@ final class EventLog {
 
     int getLength() {
         return length;
+    }
+
+    /** Returns how many segments were read from the store since the start. */
+    long getLoadCount() {
+        return loadCount;
     }
 
     StoredEvent getEvent(int position) {
@@ -191,6 +197,7 @@ final class EventLog {
     private Segment loadSegment(int startPosition) {
         byte[] value = requireNonNull(store.get(Table.SEGMENTS.createKey(roomNumber, startPosition)));
         Segment segment = Segment.decode(value);
+        loadCount++;
         caches.segments().addLoaded(roomNumber, startPosition, segment);
         return segment;
     }

@@ -21,12 +21,16 @@ import org.dunmore.weft.core.store.Table;
 final class IdIndex {
     static final int GENERATION_SIZE = 8192;
 
+    /** The cost of a look-up in the store, in units of about a microsecond. */
+    static final int LOOKUP_COST = 100;
+
     private static final int BUCKET_BITS = 6;
     private static final int BUCKET_COUNT = 1 << BUCKET_BITS;
     private static final int SPLIT_BITS = 4;
     private static final int SPLITS_PER_GENERATION = 2;
     private static final int INITIAL_PART_BYTES = 2560;
     private static final int ENTRY_BYTES = 8;
+    private static final int SCANNED_BYTES_PER_COST_UNIT = 256;
     private static final int OFFSET_BITS = 14;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
@@ -44,6 +48,13 @@ final class IdIndex {
     private long[] prefixes = new long[8];
 
     private int generationStart;
+
+    /** How much of an ID the log confirms. */
+    private enum Match {
+        WHOLE_ID,
+        PREFIX,
+        UNCONFIRMED
+    }
 
     IdIndex(KeyValueStore store, int roomNumber, EventLog log, SizedCache<int[]> fullTables, int generationStart) {
         this.store = store;
@@ -104,33 +115,90 @@ final class IdIndex {
     /** Returns the position of any event whose {@link EventId#getPrefix()} is {@code prefix}, or -1. */
     int findPositionByPrefix(long prefix) {
         EventId paddedId = new EventId(prefix << (Long.SIZE - EventId.PREFIX_BITS), 0, 0, 0);
-        int position = findRecentPosition(paddedId, false);
-        return position >= 0 ? position : findOlderPosition(paddedId, false);
+        int position = findRecentPosition(paddedId, Match.PREFIX);
+        return position >= 0 ? position : findOlderPosition(paddedId, Match.PREFIX);
     }
 
     /** Returns the position of {@code id} if it is among the newest events, else -1, without a scan of the store. */
     int findRecentPosition(EventId id) {
-        return findRecentPosition(id, true);
+        return findRecentPosition(id, Match.WHOLE_ID);
     }
 
-    private int findRecentPosition(EventId id, boolean exact) {
-        int position = probeTable(currentTable, generationStart, id, exact);
+    private int findRecentPosition(EventId id, Match match) {
+        int position = probeTable(currentTable, generationStart, id, match);
         for (int start = generationStart - GENERATION_SIZE; position < 0 && start >= 0; start -= GENERATION_SIZE) {
             int[] table = fullTables.peek(roomNumber, start);
             if (table == null) {
                 break;
             }
-            position = probeTable(table, start, id, exact);
+            position = probeTable(table, start, id, match);
         }
         return position;
     }
 
     /** Returns the position of {@code id}, which {@link #findRecentPosition} has not found, or -1. */
     int findOlderPosition(EventId id) {
-        return findOlderPosition(id, true);
+        return findOlderPosition(id, Match.WHOLE_ID);
     }
 
-    private int findOlderPosition(EventId id, boolean exact) {
+    /** Like {@link #findRecentPosition}, but reads no row, so the result may be the position of another event. */
+    int findRecentCandidate(EventId id) {
+        return findRecentPosition(id, Match.UNCONFIRMED);
+    }
+
+    static int getBucket(EventId id) {
+        return (int) (getPrefix(id.getLeadingWord()) >>> Integer.SIZE);
+    }
+
+    /**
+     * Sets each of {@code positions} to that of a stored entry with the fingerprint of the same element of {@code ids}, or
+     * to -1. Reads no row, and no value twice. Returns the cost, as in {@link #LOOKUP_COST}.
+     *
+     * @param ids IDs with the same {@link #getBucket}
+     */
+    int findStoredCandidates(List<EventId> ids, int[] positions) {
+        // Peers choose the IDs, so a sorted array replaces a hash table.
+        int[] fingerprints =
+                ids.stream().mapToInt(IdIndex::getFingerprint).sorted().toArray();
+        int[] matches = new int[fingerprints.length];
+        Arrays.fill(matches, -1);
+        int bucket = getBucket(ids.getFirst());
+        int byteCount = matchFingerprints(bucket, fingerprints, matches);
+        BitSet scannedParts = new BitSet();
+        for (int index = 0; index < positions.length; index++) {
+            int fingerprint = getFingerprint(ids.get(index));
+            int matchIndex = Arrays.binarySearch(fingerprints, fingerprint);
+            int part = fingerprint >>> (Integer.SIZE - SPLIT_BITS);
+            if (matches[matchIndex] < 0 && !scannedParts.get(part)) {
+                scannedParts.set(part);
+                byteCount += matchFingerprints(BUCKET_COUNT + (bucket << SPLIT_BITS) + part, fingerprints, matches);
+            }
+            positions[index] = matches[matchIndex];
+        }
+        return LOOKUP_COST * Math.max(1, scannedParts.cardinality()) + byteCount / SCANNED_BYTES_PER_COST_UNIT;
+    }
+
+    /** Sets the element of {@code matches} for each entry of {@code bucket} in {@code fingerprints}. Returns the bytes read. */
+    private int matchFingerprints(int bucket, int[] fingerprints, int[] matches) {
+        int[] byteCount = {0};
+        store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
+            for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
+                int index = Arrays.binarySearch(fingerprints, ByteReader.getInt(value, offset));
+                if (index >= 0) {
+                    matches[index] = ByteReader.getInt(value, offset + Integer.BYTES);
+                }
+            }
+            byteCount[0] += value.length;
+            return true;
+        });
+        return byteCount[0];
+    }
+
+    private static int getFingerprint(EventId id) {
+        return (int) getPrefix(id.getLeadingWord());
+    }
+
+    private int findOlderPosition(EventId id, Match match) {
         int recentStart = generationStart;
         while (recentStart > 0 && fullTables.peek(roomNumber, recentStart - GENERATION_SIZE) != null) {
             recentStart -= GENERATION_SIZE;
@@ -139,19 +207,19 @@ final class IdIndex {
             return -1;
         }
         long prefix = getPrefix(id.getLeadingWord());
-        int position = scanBucket((int) (prefix >>> Integer.SIZE), id, exact);
+        int position = scanBucket((int) (prefix >>> Integer.SIZE), id, match);
         return position >= 0
                 ? position
-                : scanBucket(BUCKET_COUNT + (int) (prefix >>> (Integer.SIZE - SPLIT_BITS)), id, exact);
+                : scanBucket(BUCKET_COUNT + (int) (prefix >>> (Integer.SIZE - SPLIT_BITS)), id, match);
     }
 
-    private int scanBucket(int bucket, EventId id, boolean exact) {
-        int fingerprint = (int) getPrefix(id.getLeadingWord());
+    private int scanBucket(int bucket, EventId id, Match match) {
+        int fingerprint = getFingerprint(id);
         int[] position = {-1};
         store.scanPrefix(Table.ID_INDEX.createKey(roomNumber, bucket), (_, value) -> {
             for (int offset = 0; offset < value.length; offset += ENTRY_BYTES) {
                 if (ByteReader.getInt(value, offset) == fingerprint
-                        && hasId(ByteReader.getInt(value, offset + Integer.BYTES), id, exact)) {
+                        && hasId(ByteReader.getInt(value, offset + Integer.BYTES), id, match)) {
                     position[0] = ByteReader.getInt(value, offset + Integer.BYTES);
                 }
             }
@@ -160,12 +228,12 @@ final class IdIndex {
         return position[0];
     }
 
-    private int probeTable(int[] table, int startPosition, EventId id, boolean exact) {
-        int fingerprint = (int) getPrefix(id.getLeadingWord());
+    private int probeTable(int[] table, int startPosition, EventId id, Match match) {
+        int fingerprint = getFingerprint(id);
         int mask = table.length - 1;
         for (int slot = fingerprint & mask; table[slot] != 0; slot = (slot + 1) & mask) {
             int position = startPosition + (table[slot] & OFFSET_MASK) - 1;
-            if ((table[slot] ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id, exact)) {
+            if ((table[slot] ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id, match)) {
                 return position;
             }
         }
@@ -231,9 +299,12 @@ final class IdIndex {
         }
     }
 
-    private boolean hasId(int position, EventId id, boolean exact) {
+    private boolean hasId(int position, EventId id, Match match) {
+        if (match == Match.UNCONFIRMED) {
+            return true;
+        }
         EventId storedId = log.getEvent(position).getId();
-        return exact ? storedId.equals(id) : storedId.getPrefix() == id.getPrefix();
+        return match == Match.WHOLE_ID ? storedId.equals(id) : storedId.getPrefix() == id.getPrefix();
     }
 
     /** Returns the bucket in the upper half, and the fingerprint in the lower. */

@@ -27,4 +27,19 @@ record NewRow(
         int frontierAfter,
         int blockPosition) {
     static final int NO_BLOCK = -1;
+
+    NewRow withBlockPosition(int position) {
+        return new NewRow(
+                ids,
+                reference,
+                entry,
+                positions,
+                certificate,
+                senderKey,
+                accepted,
+                flat,
+                frontierBefore,
+                frontierAfter,
+                position);
+    }
 }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.graph;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -14,10 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The events of a pack that is being imported: their IDs, their authors, and where the room already holds them. */
 final class PackEvents implements HashedPack.EntryFilter {
-    /** In units of about a microsecond, for fair queueing. */
-    private static final int STORED_LOOKUP_COST = 100;
-
-    private static final int MAX_STORED_LOOKUPS_PER_CALL = 256;
+    static final int UNKNOWN_FRONTIER = -1;
 
     private static final int NEW = -1;
     private static final int STORED_AT_UNKNOWN_POSITION = -2;
@@ -30,6 +28,9 @@ final class PackEvents implements HashedPack.EntryFilter {
     final IdTable ids;
     final int[] positions;
 
+    /** The frontier after each event. That of a stored entry is read when a new entry first cites it. */
+    final int[] frontiersAfter;
+
     // Indexed by entry. A chain's first event has the previous reference -1.
     final Author[] authors;
     final int[] previousReferences;
@@ -40,8 +41,9 @@ final class PackEvents implements HashedPack.EntryFilter {
     long cost;
 
     private final Room room;
-    private final Origin[] likelyOrigins;
-    private int resolvedCount;
+    private final ReferenceResolver resolver;
+    private final Set<EventId> newIds = new HashSet<>();
+    private int searchedCount;
 
     /** What the checks of one pack know of an origin. */
     static final class PackOrigin {
@@ -85,7 +87,9 @@ final class PackEvents implements HashedPack.EntryFilter {
         previousReferences = hashed.previousReferences;
         origins = hashed.origins;
         positions = new int[ids.size()];
-        likelyOrigins = new Origin[externalCount];
+        frontiersAfter = new int[ids.size()];
+        Arrays.fill(frontiersAfter, UNKNOWN_FRONTIER);
+        Origin[] likelyOrigins = new Origin[externalCount];
         for (int index = 0; index < entries.length; index++) {
             positions[externalCount + index] = NEW;
             int previous = previousReferences[index];
@@ -93,40 +97,34 @@ final class PackEvents implements HashedPack.EntryFilter {
                 likelyOrigins[previous] = room.getChains().findOrigin(entries[index].origin());
             }
         }
+        resolver = new ReferenceResolver(room, hashed.pack.externalIds(), likelyOrigins, positions, frontiersAfter);
     }
 
     /** See {@link PackImport#resolveReferences}. */
     PackImport.Resolution resolveReferences() {
-        for (int lookupCount = 0; resolvedCount < externalCount; resolvedCount++) {
-            EventId id = hashed.pack.externalIds().get(resolvedCount);
-            int position = room.findRecentPosition(id);
-            if (position < 0) {
-                if (lookupCount++ == MAX_STORED_LOOKUPS_PER_CALL) {
-                    return PackImport.Resolution.INCOMPLETE;
-                }
-                cost += STORED_LOOKUP_COST;
-                position = room.findPosition(id, likelyOrigins[resolvedCount]);
-                if (position < 0) {
-                    return PackImport.Resolution.MISSING_PARENTS;
-                }
-            }
-            positions[resolvedCount] = position;
-        }
-        return PackImport.Resolution.COMPLETE;
+        PackImport.Resolution resolution = resolver.runSlice();
+        cost += resolver.takeCost();
+        return resolution;
     }
 
-    /** Finds the hashed events that the room holds. Goes backward, so that one look-up settles a chain's earlier events. */
-    void findDuplicates() {
+    /**
+     * Finds the hashed events that the room holds, with up to {@code maxLookupCount} more look-ups, and returns whether it is
+     * done. Goes backward, so that one look-up settles a chain's earlier events.
+     */
+    boolean findDuplicates(int maxLookupCount) {
         for (PackOrigin origin : origins.values()) {
             Origin stored = room.getChains().findOrigin(origin.key);
             origin.maxStoredSequence = stored == null ? 0 : stored.maxSequence;
         }
-        Set<EventId> newIds = new HashSet<>();
-        for (int index = entries.length - 1; index >= 0; index--) {
+        for (int lookupCount = 0; searchedCount < entries.length; searchedCount++) {
+            int index = entries.length - 1 - searchedCount;
             int reference = externalCount + index;
             PackOrigin origin = authors[index].origin;
             if (isNew(reference) && entries[index].sequence() <= origin.maxStoredSequence) {
-                cost += STORED_LOOKUP_COST;
+                if (lookupCount++ == maxLookupCount) {
+                    return false;
+                }
+                cost += IdIndex.LOOKUP_COST;
                 positions[reference] =
                         room.findPosition(ids.getId(reference), room.getChains().findOrigin(origin.key));
                 if (!isNew(reference)) {
@@ -142,6 +140,8 @@ final class PackEvents implements HashedPack.EntryFilter {
                 positions[previousReferences[index]] = STORED_AT_UNKNOWN_POSITION;
             }
         }
+        newIds.clear();
+        return true;
     }
 
     @Override
@@ -157,7 +157,7 @@ final class PackEvents implements HashedPack.EntryFilter {
 
     int getPosition(int reference) {
         if (positions[reference] == STORED_AT_UNKNOWN_POSITION) {
-            cost += STORED_LOOKUP_COST;
+            cost += IdIndex.LOOKUP_COST;
             positions[reference] = room.findPosition(ids.getId(reference));
         }
         return positions[reference];

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies one pack and appends its new events to a room, whole or not at all. Call {@link #resolveReferences} until it
- * is done; then, with no other append in between, {@link #verifyEvents} and {@link #commitEvents}. These throw {@link
- * MalformedDataException} if the pack breaks a structural rule.
+ * is done; then, with no other append in between than {@link #authorizeEvents} allows, {@link #verifyEvents} and {@link
+ * #commitEvents}. These throw {@link MalformedDataException} if the pack breaks a structural rule.
  */
 public final class PackImport {
     /** The result of {@link #resolveReferences}. */
@@ -34,7 +34,8 @@ public final class PackImport {
         MISSING_PARENTS
     }
 
-    private static final int UNKNOWN_FRONTIER = -1;
+    /** The limit on look-ups of the pack's own events in one slice. Each can read a bucket and a segment. */
+    private static final int MAX_LOOKUPS_PER_SLICE = 256;
 
     private final Room room;
     private final RoomRegistry registry;
@@ -44,9 +45,6 @@ public final class PackImport {
     private final PackVerifier verifier;
     private final List<NewRow> rows;
 
-    /** The frontier after each event, by reference. That of a stored event is read when an entry first cites it. */
-    private final int[] frontiersAfter;
-
     private final int[] parentFrontiers = new int[Event.MAX_PARENTS + 1];
 
     private final byte @Nullable [] ordinaryBytes;
@@ -54,8 +52,13 @@ public final class PackImport {
     /** Null once the pack is verified, unless the room will store the block. */
     private Pack.@Nullable TextBlock textBlock;
 
+    /** The length of the room at the verification, from which {@link #rows} count their positions. */
+    private int verifiedLength;
+
+    private boolean verified;
     private int authorizedCount;
     private long proofWorkCount;
+    private long readWorkCount;
     private boolean aborted;
     private int forkTipCount;
 
@@ -75,8 +78,6 @@ public final class PackImport {
         textBlock = pack.textBlock();
         ordinaryBytes = textBlock == null ? null : textBlock.packBytes();
         rows = new ArrayList<>(events.entries.length);
-        frontiersAfter = new int[events.ids.size()];
-        Arrays.fill(frontiersAfter, UNKNOWN_FRONTIER);
     }
 
     /** Looks up a bounded number of the events outside the pack that it cites. */
@@ -92,17 +93,37 @@ public final class PackImport {
         return events.hashed.runSlice(costBudget, events);
     }
 
+    /**
+     * Does a bounded part of the search for duplicates in {@link #verifyEvents}, and returns whether the search is done. If it
+     * is not, the room is restricted as by {@link #authorizeEvents}.
+     */
+    public boolean findDuplicates() {
+        events.hashed.hashEvents(Integer.MAX_VALUE);
+        room.setPendingImport(null);
+        if (events.findDuplicates(MAX_LOOKUPS_PER_SLICE)) {
+            return true;
+        }
+        room.setPendingImport(this);
+        return false;
+    }
+
     /** Recomputes the remaining IDs, finds the new events, and checks their chains, senders and signatures. */
     public void verifyEvents() {
         events.hashed.hashEvents(Integer.MAX_VALUE);
-        events.findDuplicates();
+        verifiedLength = room.getLength();
+        events.findDuplicates(Integer.MAX_VALUE);
         if (events.newCount > 0) {
             verifier.checkNewEvents();
         }
+        verified = true;
         if (textBlock != null
                 && (events.newCount < events.entries.length || !TextStore.isWorthStoring(textBlock, events.newCount))) {
             textBlock = null;
         }
+    }
+
+    public boolean isVerified() {
+        return verified;
     }
 
     /** Returns how many new branches the pack starts in chains of {@code serverName} that already have one. */
@@ -111,8 +132,9 @@ public final class PackImport {
     }
 
     /**
-     * Authorizes new events until state resolution and erasure proofs have cost {@code workBudget}, and returns whether all are done. From the
-     * first call until {@link #commitEvents} or {@link #abortImport}, nothing else may be appended to the room.
+     * Authorizes new events until state resolution, erasure proofs and reads have cost {@code workBudget}, and returns whether all are done. From the
+     * first call until {@link #commitEvents} or {@link #abortImport}, only a message for which {@link
+     * RoomRegistry#canAuthorMessage} holds may be appended to the room.
      */
     public boolean authorizeEvents(long workBudget) {
         long startWorkCount = getWorkCount();
@@ -151,6 +173,9 @@ public final class PackImport {
         int startPosition = room.getLength();
         if (events.newCount == 0) {
             return new LogRange.Builder(startPosition).build();
+        }
+        if (startPosition > verifiedLength) {
+            shiftRows(startPosition - verifiedLength);
         }
         Set<Branch> formerLatestBranches = new HashSet<>();
         for (ServerKey key : events.origins.keySet()) {
@@ -218,8 +243,23 @@ public final class PackImport {
         return takenCost;
     }
 
+    /** Before the verification, any event of {@code key} counts as new. */
+    boolean hasNewEventsOf(ServerKey key) {
+        PackEvents.PackOrigin origin = events.origins.get(key);
+        return origin != null && (origin.certificate != null || !verified);
+    }
+
+    /** Moves the rows behind the {@code distance} messages that this server has appended since the verification. */
+    private void shiftRows(int distance) {
+        rows.forEach(row -> events.positions[row.reference()] += distance);
+        if (textBlock != null) {
+            rows.replaceAll(row -> row.withBlockPosition(verifiedLength + distance));
+        }
+        room.getStateGraph().shiftUncommittedEvents(distance);
+    }
+
     private long getWorkCount() {
-        return room.getWorkCount() + proofWorkCount;
+        return room.getWorkCount() + proofWorkCount + readWorkCount;
     }
 
     private void checkErasure(int index, @Nullable ErasureProof proof) {
@@ -247,7 +287,7 @@ public final class PackImport {
         PackEvents.Author author = events.authors[index];
         PackedBody body = entry.packedBody();
         int reference = events.externalCount + index;
-        int position = room.getLength() + rows.size();
+        int position = verifiedLength + rows.size();
         if (body.erasure() != null) {
             checkErasure(index, body.erasure().proof());
         }
@@ -279,7 +319,7 @@ public final class PackImport {
             throw new MalformedDataException("chain of " + certificate.name() + " starts with an unauthorized event");
         }
         events.positions[reference] = position;
-        frontiersAfter[reference] = frontierAfter;
+        events.frontiersAfter[reference] = frontierAfter;
         return new NewRow(
                 events.ids,
                 reference,
@@ -291,18 +331,17 @@ public final class PackImport {
                 events.hashed.flat[index],
                 frontierBefore,
                 frontierAfter,
-                textBlock == null ? NewRow.NO_BLOCK : room.getLength());
+                textBlock == null ? NewRow.NO_BLOCK : verifiedLength);
     }
 
     private int mergeParentFrontiers(int[] references) {
-        int[] frontiers = frontiersAfter;
+        int[] frontiers = events.frontiersAfter;
         int frontierCount = 0;
         int frontier = StateGraph.EMPTY_FRONTIER;
         for (int reference : references) {
             if (frontiers[reference] != frontier) {
-                if (frontiers[reference] == UNKNOWN_FRONTIER) {
-                    frontiers[reference] =
-                            room.getEvent(events.getPosition(reference)).getFrontierAfter();
+                if (frontiers[reference] == PackEvents.UNKNOWN_FRONTIER) {
+                    frontiers[reference] = readFrontierAfter(reference);
                 }
                 if (frontiers[reference] != frontier) {
                     frontier = frontiers[reference];
@@ -311,6 +350,14 @@ public final class PackImport {
             }
         }
         return frontierCount > 1 ? room.getStateGraph().mergeFrontiers(parentFrontiers, frontierCount) : frontier;
+    }
+
+    /** Reads the frontier after an entry that the room already holds. */
+    private int readFrontierAfter(int reference) {
+        long startLoadCount = room.getLog().getLoadCount();
+        int frontier = room.getEvent(events.getPosition(reference)).getFrontierAfter();
+        readWorkCount += ReferenceResolver.SEGMENT_LOAD_COST * (room.getLog().getLoadCount() - startLoadCount);
+        return frontier;
     }
 
     /** The verdict depends only on the frontier, the sender and the type, so it is mostly that of the author's last event. */

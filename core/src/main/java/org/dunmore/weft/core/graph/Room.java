@@ -157,6 +157,10 @@ public final class Room {
         return log;
     }
 
+    IdIndex getIdIndex() {
+        return idIndex;
+    }
+
     TextStore getTexts() {
         return log.texts;
     }
@@ -255,6 +259,11 @@ public final class Room {
         pendingImport = packImport;
     }
 
+    @Nullable
+    PackImport getPendingImport() {
+        return pendingImport;
+    }
+
     /** Frees the room for another writer. Writers avoid this by waiting for the import, which must otherwise start over. */
     void abortPendingImport() {
         if (pendingImport != null) {
@@ -340,6 +349,9 @@ public final class Room {
             tipPositions[count++] = tip.headPosition;
         }
         currentFrontier = mergeFrontiersAfter(tipPositions);
-        stateGraph.commit();
+        // The uncommitted state is that of the pending import. A message that precedes it adds none.
+        if (pendingImport == null) {
+            stateGraph.commit();
+        }
     }
 }

@@ -184,14 +184,16 @@ public final class RoomRegistry {
 
     /**
      * Signs and appends an event of a local user that depends on every stored event. Callers first wait for federation's
-     * {@code prepareSend}.
+     * {@code prepareSend} or {@code prepareMessage}.
      *
      * @throws UnauthorizedException if the current state does not allow the event
      * @throws MalformedDataException if a field exceeds its size limit
      */
     public StoredEvent authorEvent(Room room, EventBody body) {
         requireLocalSender(body);
-        room.abortPendingImport();
+        if (body.isState() || !canAuthorMessage(room)) {
+            room.abortPendingImport();
+        }
         int[] parentPositions = selectParents(room);
         Event event = createOwnEvent(room, parentPositions, body);
         requireAuthorized(room, event, room.getCurrentFrontier());
@@ -206,6 +208,17 @@ public final class RoomRegistry {
             requireAuthorized(room, event, frontier);
         }
         return appendOwnEvent(room, event, parentPositions, frontier);
+    }
+
+    /**
+     * Returns whether an event without a state key leaves a partly authorized pack valid. It does if it cites all tips, and
+     * so needs no new frontier, and if the pack does not extend this server's own chain.
+     */
+    public boolean canAuthorMessage(Room room) {
+        PackImport pending = room.getPendingImport();
+        return pending == null
+                || !(hasTooManyTips(room)
+                        || pending.hasNewEventsOf(identity.certificate().key()));
     }
 
     /** Appends merge events until the room has one tip. Does nothing if this server may not start a chain. */

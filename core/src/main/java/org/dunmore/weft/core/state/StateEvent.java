@@ -32,8 +32,10 @@ public final class StateEvent {
     final @Nullable StateEvent lineageJump;
 
     private final EventId id;
-    private final int position;
     private final long timestamp;
+
+    /** Permanent once the event is committed. */
+    private int position;
 
     /** Computed at the first use, so that loading a room reads no table of levels. */
     private long senderLevel = UNKNOWN_LEVEL;
@@ -72,6 +74,10 @@ public final class StateEvent {
     /** Returns the event's index in the room's log. */
     public int getPosition() {
         return position;
+    }
+
+    void shiftPosition(int distance) {
+        position += distance;
     }
 
     public String getType() {

@@ -171,7 +171,7 @@ class PackImportTest {
     }
 
     @Test
-    void authorizesInSlicesAndYieldsToALocalEvent() {
+    void authorizesInSlicesAndYieldsToALocalStateEvent() {
         List<Event> events = new ArrayList<>();
         EventId[] heads = {joinId, joinId};
         for (int index = 0; index < 40; index++) {
@@ -187,7 +187,7 @@ class PackImportTest {
         int length = room.getLength();
         PackImport interrupted = startAuthorizing(pack);
         assertThat(interrupted.authorizeEvents(1)).isFalse();
-        honest.send(roomId, "local");
+        honest.setState(roomId, "m.room.topic", "", "{}");
         assertThat(interrupted.isAborted()).isTrue();
         assertThat(room.getLength()).isEqualTo(length + 1);
 

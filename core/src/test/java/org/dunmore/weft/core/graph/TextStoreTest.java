@@ -15,6 +15,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,51 @@ class TextStoreTest {
         TestServer north = new TestServer("north.test");
         north.pullFrom(east, roomId, 100);
         assertSameEvents(north);
+    }
+
+    @Test
+    void messagesBetweenSlicesPrecedeThePack() {
+        east.pullFrom(west, roomId, 100);
+        east.joinRoom(roomId);
+        int startPosition = source.getLength();
+        for (int index = 0; index < 5; index++) {
+            west.setState(roomId, "org.example.note", "key" + index, "{}");
+            sendEvents(PACK_EVENT_COUNT / 5, 300);
+        }
+        PackImport packImport = east.startImport(roomId, buildPackWithBlock(startPosition));
+        packImport.resolveReferences();
+        packImport.verifyEvents();
+        int stateEventCount = east.getRoom(roomId).getStateGraph().getCommittedEventCount();
+        int sendCount = 0;
+        for (; !packImport.authorizeEvents(1); sendCount++) {
+            east.send(roomId, "between slices");
+            // A crash here must leave no state event without its row.
+            assertThat(new RoomRegistry(east.store.copy(), east.identity, () -> 0)
+                            .openRoom(roomId)
+                            .getStateGraph()
+                            .getCommittedEventCount())
+                    .isEqualTo(stateEventCount);
+        }
+        assertThat(sendCount).isGreaterThan(2);
+        assertThat(packImport.isAborted()).isFalse();
+        packImport.commitEvents();
+        assertThat(packImport.getStoredSuffixLength()).isPositive();
+
+        west.pullFrom(east, roomId, 100);
+        for (int round = 0; round < 2; round++) {
+            Room room = east.getRoom(roomId);
+            for (int position = 0; position < room.getLength(); position++) {
+                StoredEvent event = room.getEvent(position);
+                assertThat(room.rebuildEvent(event).id()).isEqualTo(event.getId());
+            }
+            for (int index = 0; index < room.getStateGraph().getCommittedEventCount(); index++) {
+                StateEvent event = room.getStateGraph().getEvent(index);
+                assertThat(room.getEvent(event.getPosition()).getId()).isEqualTo(event.getId());
+            }
+            assertThat(room.getCurrentState().computeDigest())
+                    .isEqualTo(source.getCurrentState().computeDigest());
+            east.restartServer(east.store);
+        }
     }
 
     @Test

@@ -28,6 +28,9 @@ final class RoomImporter {
 
     private static final long AUTHORIZATION_SLICE_WORK = 20_000;
 
+    /** About half a second of work. */
+    private static final int MAX_AWAITED_SLICES = 25;
+
     private final LocalRoom local;
     private final RefreshBudget refreshBudget;
     private final BooleanSupplier authoringGate;
@@ -47,6 +50,12 @@ final class RoomImporter {
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
     private final Alarm sendAlarm;
 
+    /** The slices that the oldest of {@link #waitingSends} has waited for. */
+    private int awaitedSliceCount;
+
+    /** Whether sends have preempted a pack since the last commit. The next pack then finishes, so sends cannot starve imports. */
+    private boolean preempted;
+
     RoomImporter(LocalRoom local, RefreshBudget refreshBudget, BooleanSupplier authoringGate) {
         this.local = local;
         this.refreshBudget = refreshBudget;
@@ -56,7 +65,14 @@ final class RoomImporter {
         sendAlarm = new Alarm(context.scheduler(), this::advanceBlockingImport);
     }
 
-    /** Completes when the pack that is being authorized, if any, is stored or dropped. */
+    boolean canAuthorMessage() {
+        return context.rooms().canAuthorMessage(room);
+    }
+
+    /**
+     * Completes when the pack that is being authorized, if any, is stored or dropped. Unless the pack was {@link #preempted}
+     * before, it completes after {@link #MAX_AWAITED_SLICES} at the latest, and the send then makes the pack start over.
+     */
     CompletableFuture<Void> awaitAuthorization() {
         if (authorizingStream == null) {
             return CompletableFuture.completedFuture(null);
@@ -85,20 +101,40 @@ final class RoomImporter {
 
     /**
      * Verifies a pack whose references are resolved, and authorizes it for one slice. Returns whether it is ready for
-     * its commit. Until then the room takes no other events, but the rest of the server runs.
+     * its commit. Until then the room takes only local messages, but the rest of the server runs.
      */
     boolean authorizeSlice(PackSource stream, PackImport packImport) {
-        if (authorizingStream == null) {
+        authorizingStream = stream;
+        if (verifySlice(stream, packImport) && packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK)) {
+            return true;
+        }
+        if (!preempted && !waitingSends.isEmpty() && ++awaitedSliceCount == MAX_AWAITED_SLICES) {
+            preempted = true;
+            releaseSends();
+        }
+        return false;
+    }
+
+    private boolean verifySlice(PackSource stream, PackImport packImport) {
+        if (packImport.isVerified()) {
+            return true;
+        }
+        try {
+            if (!packImport.findDuplicates()) {
+                return false;
+            }
             packImport.verifyEvents();
             ownForkCount = packImport.countForks(stream.getServerName());
             if (ownForkCount
                     > (local.isJoined() ? RoomBudget.MAX_OWN_FORKS_PER_PACK : RoomBudget.MAX_HISTORICAL_FORKS)) {
                 throw new MalformedDataException("pack has " + ownForkCount + " forks of the sender's own chain");
             }
-            authorizingStream = stream;
-            lastSenderName = stream.isOffline() ? null : stream.getServerName();
+        } catch (MalformedDataException e) {
+            endAuthorization(stream);
+            throw e;
         }
-        return packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK);
+        lastSenderName = stream.isOffline() ? null : stream.getServerName();
+        return true;
     }
 
     @Nullable
@@ -118,10 +154,15 @@ final class RoomImporter {
     void endAuthorization(PackSource stream) {
         if (stream.equals(authorizingStream)) {
             authorizingStream = null;
-            while (!waitingSends.isEmpty()) {
-                CompletableFuture<Void> send = waitingSends.remove();
-                context.scheduler().scheduleAction(0, () -> send.complete(null));
-            }
+            releaseSends();
+        }
+    }
+
+    private void releaseSends() {
+        awaitedSliceCount = 0;
+        while (!waitingSends.isEmpty()) {
+            CompletableFuture<Void> send = waitingSends.remove();
+            context.scheduler().scheduleAction(0, () -> send.complete(null));
         }
     }
 
@@ -136,6 +177,7 @@ final class RoomImporter {
 
     /** Records the sender of a committed pack, and merges its forks or keeps its {@code bytes} for other peers. */
     void prepareForwarding(PackImport packImport, LogRange range, byte[] bytes) {
+        preempted &= packImport.getNewCount() == 0;
         DeliveredEvents deliveries = lastSenderName == null ? null : deliveriesByServer.get(lastSenderName);
         if (deliveries != null && packImport.getNewCount() > 0) {
             deliveries.addRange(range);

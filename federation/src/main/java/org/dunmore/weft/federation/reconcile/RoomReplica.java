@@ -198,7 +198,12 @@ public final class RoomReplica {
                 .toList();
     }
 
-    /** Completes when the pack that is being authorized is stored. */
+    /** Like {@link #prepareSend}, but already complete if a message can precede the pack. */
+    public CompletableFuture<Void> prepareMessage() {
+        return importer.canAuthorMessage() ? CompletableFuture.completedFuture(null) : prepareSend();
+    }
+
+    /** See {@link RoomImporter#awaitAuthorization}. */
     public CompletableFuture<Void> prepareSend() {
         return importer.awaitAuthorization();
     }

@@ -97,7 +97,8 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
 
     /** Authors events in one task, and completes with the last one's ID. */
     public CompletableFuture<EventId> sendEvents(RoomId roomId, List<EventBody> bodies) {
-        return runRequest(node -> node.prepareSend(roomId), node -> {
+        boolean hasState = bodies.stream().anyMatch(EventBody::isState);
+        return runRequest(node -> hasState ? node.prepareSend(roomId) : node.prepareMessage(roomId), node -> {
                     Room room = getRoom(roomId);
                     bodies.forEach(body -> node.getRooms().authorEvent(room, body));
                     return new Result(room, room.getLength() - 1);

@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,27 +26,50 @@ class CostlyPackTest {
     private static final long MAX_WORK_COUNT = 1_000_000;
 
     @Test
-    @ExpectedToFail("sends in a room wait until the whole pack is authorized")
     void sendWaitsForAtMostASecondOfResolution() {
+        assertThat(measureSends(_ -> null)).allMatch(workCount -> workCount < MAX_WORK_COUNT);
+    }
+
+    /** The pack must be stored although state events never stop. */
+    @Test
+    void onlyOneStateEventWaitsForTheWholePack() {
+        List<Long> workCounts = measureSends(String::valueOf);
+
+        assertThat(workCounts)
+                .filteredOn(workCount -> workCount > MAX_WORK_COUNT / 10)
+                .first()
+                .matches(count -> count < MAX_WORK_COUNT);
+        assertThat(workCounts)
+                .filteredOn(workCount -> workCount >= MAX_WORK_COUNT)
+                .hasSizeLessThan(2);
+    }
+
+    @Test
+    @ExpectedToFail("a pack starts over for one state event, and later ones wait until it is stored")
+    void everyStateEventWaitsForAtMostASecondOfResolution() {
+        assertThat(measureSends(String::valueOf)).allMatch(workCount -> workCount < MAX_WORK_COUNT);
+    }
+
+    /** Sends events until the pack is stored, and returns the work in microseconds during each send. */
+    private static List<Long> measureSends(IntFunction<@Nullable String> createStateKey) {
         AttackFixture fixture = new AttackFixture(
                 1, 2, List.of(new AttackFixture.Attacker(1, CostlyPack::new, 1)), Simulation::disableEventChecks);
         Simulation simulation = fixture.simulation;
+        SimulatedUser user = simulation.getUser(0);
         Room room = simulation.getServer(0).getRoom(fixture.roomId);
         long endMillis = simulation.getNowMillis() + Simulation.CONVERGENCE_MILLIS;
         fixture.startAttacks();
 
-        while (room.getState(room.getEvent(room.getLength() - 1).getFrontierAfter())
-                        .get(
-                                EventTypes.MEMBER,
-                                "@user0:" + simulation.getServer(1).getName())
-                == null) {
+        List<Long> workCounts = new ArrayList<>();
+        while (room.getLength() < workCounts.size() + 3 * BRANCH_LENGTH) {
             assertThat(simulation.getNowMillis()).as("time without the pack").isLessThan(endMillis);
             long startWorkCount = room.getWorkCount();
-            simulation.awaitResult(simulation.getUser(0).sendMessage(fixture.roomId));
-            assertThat(room.getWorkCount() - startWorkCount)
-                    .as("work in microseconds during one send")
-                    .isLessThan(MAX_WORK_COUNT);
+            EventBody body = user.createBody(EventTypes.MESSAGE, createStateKey.apply(workCounts.size()), "{}");
+            simulation.awaitResult(user.sendEvents(fixture.roomId, List.of(body)));
+            workCounts.add(room.getWorkCount() - startWorkCount);
         }
+        assertThat(room.getWorkCount()).as("work for the pack").isGreaterThan(MAX_WORK_COUNT);
+        return workCounts;
     }
 
     private static final class CostlyPack implements Attack {

@@ -101,6 +101,11 @@ public final class RoomAccess {
         return context.gateway().prepareSend(roomId).thenApply(_ -> getRoom(roomId));
     }
 
+    /** Like {@link #prepareRoom}, for events without a state key. */
+    public CompletableFuture<Room> prepareMessage(RoomId roomId) {
+        return context.gateway().prepareMessage(roomId).thenApply(_ -> getRoom(roomId));
+    }
+
     /** Appends an event to a room from {@link #prepareRoom}. */
     public StoredEvent authorEvent(
             Room room, String sender, String type, @Nullable String stateKey, ObjectNode content) {

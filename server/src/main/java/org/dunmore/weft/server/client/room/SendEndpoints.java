@@ -76,7 +76,7 @@ public final class SendEndpoints {
             throw MatrixException.createMissingParameterError("txnId");
         }
         Transactions.Transaction transaction = new Transactions.Transaction(session, endpoint, transactionId);
-        return rooms.prepareRoom(RoomAccess.parseRoomId(request)).thenApply(room -> {
+        return rooms.prepareMessage(RoomAccess.parseRoomId(request)).thenApply(room -> {
             // A repeated request is confirmed even on a full disk or after a ban: its event is saved.
             int position = transactions.findPosition(room, transaction);
             if (position >= 0) {

@@ -217,7 +217,7 @@ final class TestServer implements TimeSource, CommitGate {
                     case "getRecovery" -> recovery;
                     case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
                     case "hasPendingEvents" -> pendingEventCount > 0;
-                    case "prepareSend" -> awaitDurable();
+                    case "prepareSend", "prepareMessage" -> awaitDurable();
                     case "createProbe" -> {
                         probes.add(new FakeOriginProbe());
                         yield probes.getLast();
