@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.StoreRepair;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
@@ -170,6 +171,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 eventLoop,
                 tls,
                 federation.listen().getAddress(),
+                Stream.concat(federation.addresses().stream(), federation.seeds().stream())
+                        .toList(),
                 new LinkRates(federation.uplinkMegabits(), federation.downlinkMegabits()),
                 committer,
                 committer::abortCommits);

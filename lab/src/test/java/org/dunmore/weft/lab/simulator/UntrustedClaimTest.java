@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.federation.Effect;
-import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
@@ -38,40 +36,6 @@ class UntrustedClaimTest {
         assertThat(fixture.getServer(1).getNode().getInvites(fixture.getUser(1).id()))
                 .extracting(RoomGateway.RemoteInvite::eventId)
                 .contains(inviteId);
-    }
-
-    /** The dials are effects on the simulated network, so no socket is opened. */
-    @Test
-    @ExpectedToFail("the addresses of a descriptor are not restricted")
-    void descriptorOfARemoteServerCausesNoDialToLoopback() {
-        String loopbackAddress = "127.0.0.1:9";
-        Simulation simulation = new Simulation(1, 2);
-        simulation.getServer(1).setDeadAddresses(List.of(loopbackAddress));
-        List<String> dialedAddresses = new ArrayList<>();
-        simulation.getServer(0).setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
-            @Override
-            public long poll() {
-                return delegate.poll();
-            }
-
-            @Override
-            public List<Effect> drainEffects() {
-                List<Effect> effects = delegate.drainEffects();
-                for (Effect effect : effects) {
-                    if (effect instanceof Effect.Dial dial) {
-                        dialedAddresses.add(dial.address());
-                    }
-                }
-                return effects;
-            }
-        });
-        Fixture fixture = Fixture.createFixture(simulation, 2);
-
-        fixture.getServer(1).kill();
-        fixture.sendMessage(0);
-        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
-
-        assertThat(dialedAddresses).isNotEmpty().doesNotContain(loopbackAddress);
     }
 
     /** Server 1 ignores the revocation of server 2, whose message cites an event that followed the revocation. */

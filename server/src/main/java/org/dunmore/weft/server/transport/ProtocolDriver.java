@@ -33,7 +33,7 @@ public final class ProtocolDriver {
     private final Consumer<RuntimeException> failureHandler;
     private final PollScheduler scheduler;
     private final PendingHandshakes pendingHandshakes;
-    private final AddressResolver resolver = new AddressResolver();
+    private final DialFilter dialFilter;
     private final PeerConnection.Listener connectionListener = new ConnectionListener();
     private final Long2ObjectOpenHashMap<PeerConnection> connections = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectOpenHashMap<SocketDial> dials = new Long2ObjectOpenHashMap<>();
@@ -48,6 +48,7 @@ public final class ProtocolDriver {
      * Creates a driver that is idle until {@link #requestPoll} or {@link #acceptChannel}.
      *
      * @param localAddress the source address of outbound connections, unless it is the wildcard address
+     * @param configuredAddresses this server's own addresses and its seeds, for {@link DialFilter}
      * @param failureHandler receives the first exception from {@code protocol}, which is never called again
      */
     public ProtocolDriver(
@@ -55,6 +56,7 @@ public final class ProtocolDriver {
             EventLoop eventLoop,
             FederationTls tls,
             InetAddress localAddress,
+            List<String> configuredAddresses,
             LinkRates rates,
             CommitGate commitGate,
             Consumer<RuntimeException> failureHandler) {
@@ -65,6 +67,7 @@ public final class ProtocolDriver {
         this.rates = rates;
         this.commitGate = commitGate;
         this.failureHandler = failureHandler;
+        dialFilter = new DialFilter(new AddressResolver(), configuredAddresses);
         scheduler = new PollScheduler(eventLoop, this::pollProtocol);
         pendingHandshakes = new PendingHandshakes(eventLoop);
     }
@@ -185,10 +188,13 @@ public final class ProtocolDriver {
             }
             if (failure instanceof ChannelException) {
                 logWarning("cannot create a socket for " + address, failure);
+            } else if (failure != null && failure.getCause() instanceof DialFilter.RefusedAddressException refusal) {
+                logWarning("not dialing " + address, refusal);
             }
             deliverInput(failure == null ? () -> addDialedConnection(id, channel) : () -> protocol.onClosed(id));
         });
-        var _ = resolver.resolveAddress(address)
+        var _ = dialFilter
+                .resolveAddress(address)
                 .thenAcceptAsync(dial::connectSockets, eventLoop)
                 .exceptionallyAsync(
                         failure -> {

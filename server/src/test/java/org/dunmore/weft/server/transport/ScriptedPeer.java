@@ -44,7 +44,14 @@ final class ScriptedPeer implements Protocol, CommitGate, AutoCloseable {
                 new ServerIdentity(issuer.issueCertificate(name, key.getPublicKey(), 1), key), trustRoot);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         driver = new ProtocolDriver(
-                this, eventLoop, tls, loopback, LinkRates.UNKNOWN, this, cause -> inputs.add("failed " + cause));
+                this,
+                eventLoop,
+                tls,
+                loopback,
+                List.of(),
+                LinkRates.UNKNOWN,
+                this,
+                cause -> inputs.add("failed " + cause));
         address = Sockets.openFederationListener(eventLoop, new InetSocketAddress(loopback, 0), driver)
                 .join();
     }
