@@ -37,5 +37,15 @@ The tests missed it because the only test of retained heap, `ForkFloodTest`, sen
 
 ## Still open
 
-Each state event keeps a record in the heap, whatever its content (`StateMemoryTest.manySmallStateEventsTakeBoundedHeap`, expected to fail). Paging those out needs `StateEvent` without identity and
-lineage pointers, and a `RoomState` whose size is not that of the state. That has not been tried.
+Each state event keeps a record in the heap, whatever its content (`StateMemoryTest.manySmallStateEventsTakeBoundedHeap`, expected to fail). 15,000 events with one key add 5.3 MB, about 350 bytes each.
+No fix has been built. Smaller records could pass the test's 140 bytes an event without giving a bound. A bound needs all of these steps, which are untested:
+
+| In the heap | Step |
+|---|---|
+| `StateEvent`, its ID and its `StateChange` | Compare events by index instead of identity, and hold `replaced`, `lineageJump` and the levels as indexes. Then load pages of events through a shared cache. `STATE_EVENTS` blocks follow commits, so this needs a table of fixed pages and a migration |
+| `AuthGraph`'s edges, 48 bytes an event | Page them with the events. An append changes the inbound list of an old event, so those lists need a table of their own |
+| `StateKeyTable`, `FrontierTable` | An index in the store from a key, or a list of elements, to its number |
+| `RoomState` and the causal pasts | They grow with the keys and events, so their nodes must be stored and loaded too |
+| Scans of all state events in `RoomServers`, `RightRevocations`, `ForkedInvites` and others | Stored results, or each start reads every page |
+
+A resolution would then read from disk, and must be charged for that. Refusing state events beyond a count is no alternative, because it would change verdicts.

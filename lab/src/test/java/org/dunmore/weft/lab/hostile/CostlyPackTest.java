@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
@@ -16,6 +17,8 @@ import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 sends one valid pack in which each event of a third branch needs a new state resolution. */
@@ -25,15 +28,17 @@ class CostlyPackTest {
     /** P3's second, in the work counter's microseconds. */
     private static final long MAX_WORK_COUNT = 1_000_000;
 
-    @Test
-    void sendWaitsForAtMostASecondOfResolution() {
-        assertThat(measureSends(_ -> null)).allMatch(workCount -> workCount < MAX_WORK_COUNT);
+    @ParameterizedTest
+    @EnumSource(RoomVersion.class)
+    void sendWaitsForAtMostASecondOfResolution(RoomVersion version) {
+        assertThat(measureSends(version, _ -> null)).allMatch(workCount -> workCount < MAX_WORK_COUNT);
     }
 
     /** The pack must be stored although state events never stop. */
-    @Test
-    void onlyOneStateEventWaitsForTheWholePack() {
-        List<Long> workCounts = measureSends(String::valueOf);
+    @ParameterizedTest
+    @EnumSource(RoomVersion.class)
+    void onlyOneStateEventWaitsForTheWholePack(RoomVersion version) {
+        List<Long> workCounts = measureSends(version, String::valueOf);
 
         assertThat(workCounts)
                 .filteredOn(workCount -> workCount > MAX_WORK_COUNT / 10)
@@ -47,13 +52,17 @@ class CostlyPackTest {
     @Test
     @ExpectedToFail("a pack starts over for one state event, and later ones wait until it is stored")
     void everyStateEventWaitsForAtMostASecondOfResolution() {
-        assertThat(measureSends(String::valueOf)).allMatch(workCount -> workCount < MAX_WORK_COUNT);
+        assertThat(measureSends(RoomVersion.MATRIX_12, String::valueOf))
+                .allMatch(workCount -> workCount < MAX_WORK_COUNT);
     }
 
     /** Sends events until the pack is stored, and returns the work in microseconds during each send. */
-    private static List<Long> measureSends(IntFunction<@Nullable String> createStateKey) {
+    private static List<Long> measureSends(RoomVersion version, IntFunction<@Nullable String> createStateKey) {
         AttackFixture fixture = new AttackFixture(
-                1, 2, List.of(new AttackFixture.Attacker(1, CostlyPack::new, 1)), Simulation::disableEventChecks);
+                1,
+                2,
+                List.of(new AttackFixture.Attacker(1, CostlyPack::new, 1)),
+                configured -> configured.setRoomVersion(version).disableEventChecks());
         Simulation simulation = fixture.simulation;
         SimulatedUser user = simulation.getUser(0);
         Room room = simulation.getServer(0).getRoom(fixture.roomId);
