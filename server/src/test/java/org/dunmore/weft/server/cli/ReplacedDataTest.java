@@ -20,9 +20,11 @@ import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.OverlayStore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The end of a format 5 backup's run is known only within a margin, which a few writes do not exceed. */
@@ -96,6 +98,17 @@ class ReplacedDataTest {
         }
 
         assertThat(Accounts.hasCurrentCredentials(upgraded, older)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("an account that format 5 has reactivated equals one from before its deactivation")
+    void reactivationByFormat5FollowsItsBackup() {
+        KeyValueStore older = new MemoryStore();
+        KeyValueStore newer = new MemoryStore();
+        putAccount(older, "@nurse:north", "deactivated");
+        putAccount(newer, "@nurse:north", "argon2id");
+
+        assertThat(Accounts.hasCurrentCredentials(newer, older)).isTrue();
     }
 
     private static ServerIdentity createIdentity() {

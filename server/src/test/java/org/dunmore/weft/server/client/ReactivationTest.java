@@ -254,6 +254,16 @@ class ReactivationTest {
 
     @Test
     void restoreKeepsTheJoinsOfDataThatLackedTheDeactivation() {
+        assertJoinWithoutIdIsKept(true);
+    }
+
+    @Test
+    @ExpectedToFail("only the replaced data tells a join without the last ID from an earlier holder's")
+    void restoreKeepsTheJoinsOfLostDataThatLackedTheDeactivation() {
+        assertJoinWithoutIdIsKept(false);
+    }
+
+    private void assertJoinWithoutIdIsKept(boolean isReplacedDataReadable) {
         String roomId = createRoom("public_chat");
         String olderToken = nurseToken;
         MemoryStore olderBackup = createBackup();
@@ -264,7 +274,9 @@ class ReactivationTest {
         south.new User(NURSE_ID, olderToken).joinRoom(roomId).assertOk();
         exchangeEvents();
 
-        ApiFixture.runOnLoop(() -> Accounts.keepCurrentMemberships(south.store, south.rooms::getRooms, backup));
+        if (isReplacedDataReadable) {
+            ApiFixture.runOnLoop(() -> Accounts.keepCurrentMemberships(south.store, south.rooms::getRooms, backup));
+        }
         startServer(backup);
         healAndSweep();
 
