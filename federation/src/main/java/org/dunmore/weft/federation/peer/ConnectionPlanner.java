@@ -27,6 +27,9 @@ public final class ConnectionPlanner {
     /** One handshake in 3 s. */
     private static final int OVERDUE_LINK_BYTES_PER_SECOND = 1000;
 
+    /** Once the budget has refused the unprioritized urgent retries for this long, one of them gets a turn. */
+    private static final long STARVATION_TIMEOUT_MILLIS = 10_000;
+
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
     private static final long POLL_MILLIS = 200;
@@ -62,6 +65,8 @@ public final class ConnectionPlanner {
     private final Map<Peer, DialNeed> needs = new HashMap<>();
     private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
     private long lastHealMillis = Scheduler.DISTANT_PAST;
+    /** When the budget first refused an unprioritized urgent retry after the last one that it granted. */
+    private long starvationStartMillis = Scheduler.NEVER;
 
     ConnectionPlanner(
             Scheduler scheduler,
@@ -104,7 +109,7 @@ public final class ConnectionPlanner {
         }
     }
 
-    /** Puts the requests for {@code peer} before the other urgent ones, because a room without a parent waits for it. */
+    /** Puts the requests for {@code peer} before the other urgent ones, because a room without a parent or a server without a relay waits for it. */
     public void prioritizePeer(Peer peer) {
         getNeed(peer).orphanLeaseEndMillis = scheduler.getNow() + LEASE_MILLIS;
     }
@@ -245,8 +250,10 @@ public final class ConnectionPlanner {
                 candidates.add(new Candidate(need, priority, policy.getWaitRatio(need, priority, now)));
             }
         }
+        boolean starved = starvationStartMillis <= now - STARVATION_TIMEOUT_MILLIS;
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
-                .thenComparing(candidate -> now >= candidate.need.orphanLeaseEndMillis)
+                .thenComparing(candidate -> now >= candidate.need.orphanLeaseEndMillis
+                        && !(starved && isUnprioritizedUrgentRetry(candidate.need, candidate.priority, now)))
                 .thenComparing(candidate -> candidate.priority != DialPriority.FIRST_LAZY || candidate.need.isRetry())
                 .thenComparingDouble(candidate -> -candidate.waitRatio));
         for (Candidate candidate : candidates) {
@@ -287,6 +294,9 @@ public final class ConnectionPlanner {
         } else if (!unbudgetedDials.tryAcquire(now)) {
             dueMillis = unbudgetedDials.getAvailableMillis(now);
         }
+        if (isUnprioritizedUrgentRetry(need, priority, now)) {
+            starvationStartMillis = now < dueMillis ? Math.min(starvationStartMillis, now) : Scheduler.NEVER;
+        }
         if (now < dueMillis) {
             return dueMillis;
         }
@@ -300,6 +310,10 @@ public final class ConnectionPlanner {
                 extendedMillis,
                 cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
         return now + Math.min(POLL_MILLIS, policy.getRetryMillis(peer, priority));
+    }
+
+    private static boolean isUnprioritizedUrgentRetry(DialNeed need, DialPriority priority, long now) {
+        return priority.isUrgent() && need.isRetry() && now >= need.orphanLeaseEndMillis;
     }
 
     /** Charges a room's first lazy link outside the budget once it has waited too long, unless the link may be very slow. */

@@ -87,6 +87,9 @@ final class HomeRelays {
             } else if (registeredLinks.isEmpty() || probedCount < MAX_PROBED_COUNT) {
                 boolean urgent = probedCount++ < count && registeredLinks.isEmpty();
                 peers.getPlanner().requestProbe(candidate, urgent ? DialPriority.REQUIRED : DialPriority.LAZY);
+                if (urgent) {
+                    peers.getPlanner().prioritizePeer(candidate);
+                }
             }
         }
     }

@@ -52,6 +52,13 @@ class SimulatedRunTest {
         assertThat(runFile("busy-relays.json").get("over_permitted").asDouble()).isLessThanOrEqualTo(1);
     }
 
+    /** The retries of parents without an address could take a metered server's whole budget, and they need a relay. */
+    @Test
+    void meteredServersBehindNatReachTheSurvivingRelay() throws IOException {
+        assertThat(runFile("metered-nat-loses-relay.json").get("seconds").asDouble())
+                .isLessThan(60);
+    }
+
     /** Each of these networks once broke P4: replays and forks on a thin link, and a heal through one pair. */
     @ParameterizedTest
     @ValueSource(longs = {200, 5007})
