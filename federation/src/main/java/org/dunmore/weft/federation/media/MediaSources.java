@@ -18,7 +18,7 @@ final class MediaSources {
         DELEGATE(true),
         NEAR_NEIGHBOR(false),
         FAR_SENDER(true),
-        /** The tree neighbor behind which an unreachable sender is, or a member that it admits, unlike this server. */
+        /** The tree neighbor or bridge behind which an unreachable sender is, or a member that it admits, unlike this server. */
         PROXY(true),
         FAR_NEIGHBOR(false),
         UNCONNECTED(false);
@@ -36,10 +36,14 @@ final class MediaSources {
     private final RoomReplica replica;
     private final Peer self;
     private final MemberRanking ranking;
+    private final List<RoomLink> eagerLinks;
 
     MediaSources(RoomReplica replica, Peer self) {
         this.replica = replica;
         this.self = self;
+        eagerLinks = replica.getLinks().stream()
+                .filter(link -> link.getState().isEager())
+                .toList();
         Set<String> unreachableNames =
                 replica.getDissemination().getUnreachableMembers().keySet();
         ranking = new MemberRanking(
@@ -64,17 +68,31 @@ final class MediaSources {
      * {@code admittedNames}.
      */
     List<Source> listSources(Peer sender, Set<String> admittedNames) {
-        int senderHash = (int) (sender.getNameHash() >>> Integer.SIZE);
-        List<Peer> proxies = replica.getLinks().stream()
-                .filter(link -> sender.isUnreachable()
-                        && link.getState().isEager()
-                        && link.getState().getPresence().contains(senderHash))
-                .map(RoomLink::getPeer)
-                .toList();
+        List<Peer> proxies = sender.isUnreachable() ? listProxies(sender) : List.of();
         return Stream.concat(
                         ranking.getRankedMembers().stream(), Stream.of(sender).filter(this::isFormerMember))
                 .map(peer -> new Source(peer, classifyMember(peer, sender, proxies.contains(peer), admittedNames)))
                 .sorted(Comparator.comparing(Source::role))
+                .toList();
+    }
+
+    /** Returns the tree neighbors that reach {@code sender}, or else the connected members outside the tree, which may. */
+    private List<Peer> listProxies(Peer sender) {
+        List<Peer> neighbors = listTreeNeighborsToward(sender);
+        if (!neighbors.isEmpty() || isFormerMember(sender)) {
+            return neighbors;
+        }
+        return replica.getMembers().stream()
+                .filter(member ->
+                        member.isConnected() && listTreeNeighborsToward(member).isEmpty())
+                .toList();
+    }
+
+    private List<Peer> listTreeNeighborsToward(Peer member) {
+        int memberHash = (int) (member.getNameHash() >>> Integer.SIZE);
+        return eagerLinks.stream()
+                .filter(link -> link.getState().getPresence().contains(memberHash))
+                .map(RoomLink::getPeer)
                 .toList();
     }
 

@@ -48,6 +48,9 @@ final class SourceSearch {
 
         long progress;
 
+        /** Whether a request to the member has failed since the start or the last reconnection. */
+        boolean failed;
+
         Attempt(Source source) {
             peer = source.peer();
             backoff = source.role().fetches ? new Backoff(1000, 30_000) : new Backoff(10_000, 3_600_000);
@@ -92,6 +95,7 @@ final class SourceSearch {
             delegationStartMillis = now;
             lastProgressMillis = now;
             attempts.values().stream().filter(attempt -> attempt.urgent).forEach(attempt -> attempt.backoff.reset());
+            attempts.values().forEach(attempt -> attempt.failed = false);
         }
         unreachableCount = sources.getUnreachableCount();
         if (transferring) {
@@ -122,7 +126,10 @@ final class SourceSearch {
             }
             if (!(delegated && source.role() == Role.UNCONNECTED) && tryAcquireLink(source.peer())) {
                 // A long search must not look like a stall to the servers that wait for this one.
-                context.transfers().recordProgress();
+                // Retries must, because one of those servers may have the only path to the file.
+                if (!attempt.failed) {
+                    context.transfers().recordProgress();
+                }
                 attempt.urgent = source.role().fetches && !(delegated && source.role() == Role.DELEGATE);
                 attempt.hopLimit =
                         attempt.urgent && !requesterNames.contains(source.peer().getName()) ? hopLimit : 0;
@@ -222,6 +229,7 @@ final class SourceSearch {
     private void failAttempt(Attempt attempt) {
         attempt.phase = Phase.IDLE;
         attempt.pending = false;
+        attempt.failed = true;
         attempt.backoff.recordFailure(context.getNow());
         changeListener.run();
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -23,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Files between two unlabeled sites with a satellite link. Server 0, in the west, uploads. Times are simulated. */
 class MediaTransferTest {
@@ -93,6 +96,33 @@ class MediaTransferTest {
         MediaId id = shareFile(FILE_BYTES);
         east.forEach(server -> requestFile(server, id));
         awaitFile(east, id, 120_000);
+    }
+
+    /** Depending on the ranks of its ends, the path is an edge of the room's tree or a bridge between two trees. */
+    @CartesianTest
+    void fileCrossesOnceThroughAnyPairOfServers(
+            @IntRangeSource(from = 0, to = 4) int westIndex, @IntRangeSource(from = 0, to = 4) int eastIndex) {
+        MediaId id = shareFileThroughPair(westIndex, eastIndex);
+
+        east.forEach(server -> requestFile(server, id));
+
+        awaitFile(east, id, 120_000);
+        assertThat(eastboundFileBytes).isLessThan(FILE_BYTES * 11L / 10);
+    }
+
+    @Test
+    @ExpectedToFail("no member knows which server of its site has a bridge, so none asks it to fetch")
+    void fileCrossesABridgeWhoseServerHasNoReader() {
+        for (int westIndex = 0; westIndex < 4; westIndex++) {
+            for (int eastIndex = 0; eastIndex < 4; eastIndex++) {
+                MediaId id = shareFileThroughPair(westIndex, eastIndex);
+                SimulatedServer reader = east.get((eastIndex + 1) % east.size());
+
+                requestFile(reader, id);
+
+                awaitFile(List.of(reader), id, 300_000);
+            }
+        }
     }
 
     @ParameterizedTest
@@ -235,6 +265,16 @@ class MediaTransferTest {
         List<MediaId> ids = forwardFilesInASplit(1);
         leaveAndHeal();
         awaitRetention(ids);
+    }
+
+    private MediaId shareFileThroughPair(int westIndex, int eastIndex) {
+        createSites(4, 10_000_000);
+        simulation.setRoomVersion(RoomVersion.WEFT_1);
+        startServers();
+        fixture.getNetwork().cutGroups(west, east);
+        fixture.getNetwork().healNetwork(List.of(west.get(westIndex)), List.of(east.get(eastIndex)));
+        simulation.runFor(60_000);
+        return shareFile(FILE_BYTES);
     }
 
     private List<MediaId> forwardFilesInASplit(int fileCount) {
