@@ -56,8 +56,10 @@ final class Restrictions {
         if (event.change.kind() != StateChange.Kind.POWER_LEVELS) {
             return List.of();
         }
-        List<LevelChange> changes = event.change.powerLevels().listChanges();
-        work.addOperations(event.change.powerLevels().getTable().getBytes().length + 100L * (changes.size() + 2), 1);
+        PowerLevels levels = event.change.powerLevels();
+        int comparedBytes = levels.hasCachedChanges() ? 0 : levels.getTable().getBytes().length;
+        List<LevelChange> changes = levels.listChanges();
+        work.addOperations(comparedBytes + 100L * (changes.size() + 2), 1);
         return changes;
     }
 

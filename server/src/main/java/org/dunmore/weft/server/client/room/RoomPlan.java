@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -104,12 +105,16 @@ final class RoomPlan {
     }
 
     private void addCreateEvent(RoomVersion defaultVersion, List<String> trustedInvitees) {
-        String version = request.getString("room_version", defaultVersion.getIdentifier());
+        JsonFields content = request.getObjectOrEmpty("creation_content");
+        RoomVersion contentVersion =
+                RoomVersion.findVersion(content.object().path("room_version").stringValue(""));
+        String version = request.getString(
+                "room_version",
+                Objects.requireNonNullElse(contentVersion, defaultVersion).getIdentifier());
         if (RoomVersion.findVersion(version) == null) {
             throw new MatrixException(
                     400, "M_UNSUPPORTED_ROOM_VERSION", "room_version must be one of " + RoomVersion.listIdentifiers());
         }
-        JsonFields content = request.getObjectOrEmpty("creation_content");
         content.object().put("room_version", version).remove("creator");
         creators.addAll(content.getStrings("additional_creators"));
         creators.addAll(trustedInvitees);

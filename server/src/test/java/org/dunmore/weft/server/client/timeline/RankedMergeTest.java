@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.timeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The {@link RevocationMerges} under the ranked replay, and the demotions and seals that it leaves to repairs. */
 class RankedMergeTest extends RevocationMerges {
@@ -104,6 +106,25 @@ class RankedMergeTest extends RevocationMerges {
 
         assertThat(getMembership(member)).isEqualTo(Membership.BAN);
         assertThat(getMembership(newcomer)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void eventsWithOldParentsCompareNoTablesOfLevelsAgain() {
+        ObjectNode levels = readContent(west.getRoom(room), getState().get(EventTypes.POWER_LEVELS, ""));
+        IntStream.range(0, 1500)
+                .forEach(index -> levels.withObjectProperty("users").put("@user" + index + ":west.test", 1));
+        creator.setState(room, EventTypes.POWER_LEVELS, "", levels.toString());
+        IntStream.range(0, 200).forEach(index -> setLevel(creator, bystander, index % 2 + 1));
+        long[] workCounts = new long[3];
+        for (int index = 0; index < workCounts.length; index++) {
+            member.joinRoom(room);
+            long startCount = west.getRoom(room).getWorkCount();
+            west.pullFrom(east, room);
+            assertThat(getLevel(bystander)).isEqualTo(2);
+            workCounts[index] = west.getRoom(room).getWorkCount() - startCount;
+        }
+
+        assertThat(workCounts[2]).as("work of a later merge, in microseconds").isLessThan(3000);
     }
 
     @Test
