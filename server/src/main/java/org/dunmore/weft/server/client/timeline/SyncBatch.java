@@ -94,7 +94,6 @@ final class SyncBatch {
         unplannedRoomNumbers =
                 registry.listChangedRooms(user, since, resendsState).iterator();
         response = new SyncResponse(new InviteUpdates(since.invites()));
-        response.isRolledBack = since.kind() == SyncToken.Kind.ROLLED_BACK;
         if (user.streamPosition > since.streamPosition()) {
             response.accountData = options.accountData()
                     .selectByType(services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
@@ -168,7 +167,8 @@ final class SyncBatch {
         }
     }
 
-    Response toResponse(String tokenText) {
+    Response toResponse(String tokenText, boolean isRolledBack) {
+        response.isRolledBack = isRolledBack;
         return response.toResponse(options, tokenText, hasBacklog);
     }
 

@@ -87,6 +87,7 @@ final class SyncEndpoint {
         private final long deadlineMillis;
         private final long previousResponseMillis;
         private final boolean isLongPoll;
+        private final boolean isRolledBack;
         private final Runnable batchedCheck = this::releaseCheck;
 
         /** Advances past events that the client is not shown. */
@@ -114,6 +115,7 @@ final class SyncEndpoint {
             deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
             previousResponseMillis = user.lastResponseMillis;
             isLongPoll = timeoutMillis >= MIN_LONG_POLL_MILLIS;
+            isRolledBack = token.kind() == SyncToken.Kind.ROLLED_BACK;
         }
 
         @Override
@@ -262,7 +264,7 @@ final class SyncEndpoint {
             long now = time.getMonotonicMillis();
             boolean wasImmediate = isImmediate();
             token = batch.finishBatch();
-            boolean isDue = wasImmediate || !batch.isEmpty() || (now >= deadlineMillis && !batch.hasBacklog());
+            boolean isDue = wasImmediate || !batch.isEmpty() || ((isRolledBack || now >= deadlineMillis) && !batch.hasBacklog());
             if (isDue) {
                 String tokenText = services.tokens().formatToken(token, viewer);
                 user.setIssuedToken(tokenText, token);
@@ -270,7 +272,7 @@ final class SyncEndpoint {
                     user.lastResponseMillis = now;
                 }
                 close();
-                response.complete(batch.toResponse(tokenText));
+                response.complete(batch.toResponse(tokenText, isRolledBack));
                 batch.prefetchNextPages();
                 return;
             }

@@ -38,8 +38,7 @@ final class SyncResponse {
     }
 
     boolean isEmpty() {
-        return !isRolledBack
-                && joinedRooms.isEmpty()
+        return joinedRooms.isEmpty()
                 && leftRooms.isEmpty()
                 && closedRooms.isEmpty()
                 && invites.isEmpty()

@@ -1,10 +1,14 @@
 package org.dunmore.weft.server.client.timeline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URLEncoder;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
 
 /** What /sync tells a running client of a membership that has ended. */
 class EndedMembershipTest extends TwoServerRoom {
@@ -37,6 +41,23 @@ class EndedMembershipTest extends TwoServerRoom {
         assertThat(isRolledBack(client)).isTrue();
         client.syncOnce();
         assertThat(isRolledBack(client)).isFalse();
+    }
+
+    @Test
+    void responseThatReportsTheRollbackHasTheReturnedRoom() {
+        MemoryStore backup = west.copyStore();
+        RoomId laterRoom = creator.createRoom(alice, bob);
+        creator.sendTexts(laterRoom, "text", 1100);
+        east.pullFrom(west, laterRoom);
+        SyncClient client = new SyncClient(alice, laterRoom);
+        west.restartServer(backup);
+        west.pullFrom(east, laterRoom);
+
+        String filter = URLEncoder.encode("{\"room\":{\"rooms\":[\"" + laterRoom + "\"],\"timeline\":{\"limit\":10}}}", UTF_8);
+        JsonNode response = alice.get("/sync?since=" + client.token + "&filter=" + filter).assertOk();
+
+        assertThat(response.has("org.dunmore.weft.rolled_back")).isTrue();
+        assertThat(response.at("/rooms/join").has(laterRoom.toString())).isTrue();
     }
 
     @Test
