@@ -264,7 +264,9 @@ final class SyncEndpoint {
             long now = time.getMonotonicMillis();
             boolean wasImmediate = isImmediate();
             token = batch.finishBatch();
-            boolean isDue = wasImmediate || !batch.isEmpty() || ((isRolledBack || now >= deadlineMillis) && !batch.hasBacklog());
+            boolean isDue = wasImmediate
+                    || !batch.isEmpty()
+                    || ((isRolledBack || now >= deadlineMillis) && !batch.hasBacklog());
             if (isDue) {
                 String tokenText = services.tokens().formatToken(token, viewer);
                 user.setIssuedToken(tokenText, token);

@@ -53,8 +53,10 @@ class EndedMembershipTest extends TwoServerRoom {
         west.restartServer(backup);
         west.pullFrom(east, laterRoom);
 
-        String filter = URLEncoder.encode("{\"room\":{\"rooms\":[\"" + laterRoom + "\"],\"timeline\":{\"limit\":10}}}", UTF_8);
-        JsonNode response = alice.get("/sync?since=" + client.token + "&filter=" + filter).assertOk();
+        String filter =
+                URLEncoder.encode("{\"room\":{\"rooms\":[\"" + laterRoom + "\"],\"timeline\":{\"limit\":10}}}", UTF_8);
+        JsonNode response =
+                alice.get("/sync?since=" + client.token + "&filter=" + filter).assertOk();
 
         assertThat(response.has("org.dunmore.weft.rolled_back")).isTrue();
         assertThat(response.at("/rooms/join").has(laterRoom.toString())).isTrue();
