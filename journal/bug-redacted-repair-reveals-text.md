@@ -3,3 +3,5 @@
 **Found by** the core tester. The erased repair was no longer superseded, and so canceled the reinstated moderator's redaction.
 
 Cause and fix are those of [the repeated ban](bug-redacted-repair-bans-again.md). **Test:** `RepairAfterHealTest`.
+
+**Cost.** That of the same fix.

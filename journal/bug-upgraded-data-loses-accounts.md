@@ -6,3 +6,5 @@ Found by the reviewer of the deactivation IDs, on real servers. Later accounts w
 - Fix: deactivation IDs and the new field `password_format` show a change by format 6, which follows any format 5 backup. A missing registration token counts as deleted.
 - Test: `ReplacedDataTest.changeAfterAnUpgradeFollowsAFormat5Backup`.
 - Limit: a reactivation by format 5 within the margin leaves no sign, so the restore keeps the backup's accounts and warns (`reactivationByFormat5FollowsItsBackup`, expected to fail).
+
+**Cost.** The stored account field `password_format`.

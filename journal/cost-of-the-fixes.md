@@ -10,3 +10,5 @@ Each `bug-*.md` file has the cost of its fix in availability and formats. This f
 | 25194c8 | 1.228, 0.814, 0.852 | 0.852, **16% slower** |
 
 The ranges of CPU time and memory overlap. The cause was not profiled.
+
+Later fixes are not in these figures: the signatures that packs keep at power events, the stored tags of unshared rooms, and the [ranked replay](revocation-replay.md#cost), which resolves a heal 3 to 4 times as slowly.

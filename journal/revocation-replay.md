@@ -59,9 +59,11 @@ The checker's implementation was written from the document alone. It agreed on 1
 They cover under a fifth of the revocations, which a test requires. Each is for a revocation that may itself be canceled: its sender's authority is revoked, a higher user's levels forbid it, or concurrent levels give its sender less.
 A dependent change of a user above the revocation's rank may stay. Three were added with the ranked replay. Without them it had 330 lost bans, 154 lost kicks and 192 kept changes in 50,000 splits.
 
-- The sender had joined while a higher user closed the room. The join is canceled, and so is the ban.
-- The target acts at the level that they had before lowering it themselves, which the guarantee has always excluded.
-- A ban does not count as lost if an unban follows it and a concurrent kick then wins the key.
+- The sender had joined while a higher user closed the room, and that join is canceled. So is the ban.
+- The target acts at the level that they had before lowering it themselves, which the guarantee has always excluded. The revocation must still hold.
+- A ban does not count as lost if a live unban follows it and a concurrent kick then wins the key.
+
+The tester of the replay found all three wider than their reasons. They were narrowed as above after the counts of this file were taken.
 
 ## Cost
 

@@ -43,9 +43,9 @@ final class RevocationProperty {
         FORBIDDEN_BY_HIGHER_USER,
         /** It is authorized only through power levels whose own sender is revoked. */
         LEVELS_REVOKED,
-        /** Its sender, or their inviter, joined uninvited while a higher user, or any after their removal, closed the room. */
+        /** Its sender, or their inviter, joined uninvited while a higher user, or any after their removal, closed the room, and that join is canceled. */
         SENDER_EXCLUDED,
-        /** Its target had lowered their own level, and concurrently acts at a former level of at least its rank. */
+        /** Its target had lowered their own level, and concurrently acts at a former level of at least its rank. It must still hold. */
         TARGET_SELF_LOWERED
     }
 
@@ -80,7 +80,11 @@ final class RevocationProperty {
         if (!revocation.isSealInForce) {
             checkCanceledChanges(revocation, target, violations);
         }
-        return new Result(findExemption(revocation, target), violations);
+        Exemption exemption = findExemption(revocation, target);
+        Violation loss = findLoss(revocation, target);
+        return exemption == Exemption.TARGET_SELF_LOWERED && loss != null
+                ? new Result(null, EnumSet.of(loss))
+                : new Result(exemption, violations);
     }
 
     private Violation findLoss(Node revocation, String target) {
@@ -111,6 +115,7 @@ final class RevocationProperty {
                 .anyMatch(node -> node.hasSameKey(ban)
                         && node.event.getMembership() == Membership.LEAVE
                         && node.descendsFrom(ban)
+                        && !isCanceled(node.event)
                         && StateEvent.getMembershipOrNone(node.event.getReplacedEvent()) == Membership.BAN);
     }
 
@@ -241,6 +246,10 @@ final class RevocationProperty {
                 : null;
     }
 
+    private boolean isCanceled(StateEvent event) {
+        return history.resolvedState.marks.canceled().contains(event.index);
+    }
+
     private boolean isExcluded(StateEvent memberEvent) {
         Node node = history.findNode(memberEvent);
         Membership replaced = StateEvent.getMembershipOrNone(memberEvent.getReplacedEvent());
@@ -251,11 +260,12 @@ final class RevocationProperty {
         }
         boolean wasRemoved =
                 replaced != Membership.NONE && memberEvent.getReplacedEvent().isPowerEvent();
-        return nodes.stream()
-                .anyMatch(other -> other.event.getType().equals(EventTypes.JOIN_RULES)
-                        && other.event.change.joinRule() == JoinRule.INVITE
-                        && other.isConcurrent(node)
-                        && (other.getRank() > node.getRank() || wasRemoved));
+        return isCanceled(memberEvent)
+                && nodes.stream()
+                        .anyMatch(other -> other.event.getType().equals(EventTypes.JOIN_RULES)
+                                && other.event.change.joinRule() == JoinRule.INVITE
+                                && other.isConcurrent(node)
+                                && (other.getRank() > node.getRank() || wasRemoved));
     }
 
     private boolean needsContestedLevels(Node node) {

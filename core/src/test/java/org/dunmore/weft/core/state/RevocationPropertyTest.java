@@ -82,6 +82,25 @@ class RevocationPropertyTest {
     }
 
     @Test
+    @ExpectedToFail("about one split in 6,000 keeps a change of a revoked user, or one that depends on it")
+    void rankedReplayCancelsChangesOnRareSeeds() {
+        assertThat(IntStream.of(8294, 10_333, 15_620, 37_533, 46_093)
+                        .mapToObj(seed -> new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2))
+                        .flatMap(history -> RevocationProperty.checkHistory(history).stream())
+                        .filter(result -> result.exemption() == null)
+                        .flatMap(result -> result.violations().stream()))
+                .doesNotContain(Violation.KEPT_CHANGE_OF_TARGET, Violation.KEPT_DEPENDENT_CHANGE);
+    }
+
+    @Test
+    @ExpectedToFail("in about one room in 5,000, a fork makes the replay decide an old conflict again")
+    void rankedReplayIgnoresTheForksOfABannedUserOnRareSeeds() {
+        assertThat(IntStream.of(11_991, 30_834, 31_947).filter(RevocationPropertyTest::changesStateAfterBan))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
     @ExpectedToFail("the causal replay takes a concurrent kick for an unban; servers repair that")
     void keepsBans() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_BAN);
