@@ -45,10 +45,12 @@ class GeneratedNetworkTest {
                 .hasSizeLessThanOrEqualTo(3);
     }
 
-    /** Stops at the first late run, usually among the first 32. */
+    /** Stops at the first late run. One that is known to be late goes first, to save minutes. */
     @Test
     @ExpectedToFail("about one heal in 20 takes over 60 s in each network")
     void everyHealOnAThinLinkEndsInTime() {
+        int lateRunIndex = 24;
+        assertThat(findThinLinkFailure(lateRunIndex)).isEmpty();
         ParallelSeeds.assertSeedsPass(
                 0, 128, runIndex -> assertThat(findThinLinkFailure(runIndex)).isEmpty());
     }
