@@ -51,14 +51,14 @@ final class CausalOrder {
      */
     int skipDescendants(int startIndex, int ancestor) {
         if (isInLineage(ancestor, startIndex)) {
-            return AuthGraph.getIndex(graph.getEvent(ancestor).replaced);
+            return AuthGraph.getIndex(graph.getEvent(ancestor).getReplacedEvent());
         }
         if (!isAncestor(ancestor, startIndex)) {
             return startIndex;
         }
         StateEvent descendant = findEarlyDescendant(graph.getEvent(startIndex), ancestor);
         StateEvent result = descendant.findOldestInLineage(event -> isAncestor(ancestor, event.index));
-        return AuthGraph.getIndex(result.replaced);
+        return AuthGraph.getIndex(result.getReplacedEvent());
     }
 
     PersistentBitSet getPast(int index) {

@@ -45,16 +45,19 @@ final class EventOrder {
             } else if (right.lineageLength > left.lineageLength) {
                 right = stepTowardLength(right, left.lineageLength);
             } else {
-                boolean canJump = AuthGraph.getIndex(left.lineageJump) != AuthGraph.getIndex(right.lineageJump);
-                left = canJump ? left.lineageJump : left.replaced;
-                right = canJump ? right.lineageJump : right.replaced;
+                boolean canJump =
+                        AuthGraph.getIndex(left.getLineageJump()) != AuthGraph.getIndex(right.getLineageJump());
+                left = canJump ? left.getLineageJump() : left.getReplacedEvent();
+                right = canJump ? right.getLineageJump() : right.getReplacedEvent();
             }
         }
         return right == null ? 0 : StateEvent.getLineageLength(left);
     }
 
     private static @Nullable StateEvent stepTowardLength(StateEvent event, int lineageLength) {
-        return StateEvent.getLineageLength(event.lineageJump) >= lineageLength ? event.lineageJump : event.replaced;
+        return StateEvent.getLineageLength(event.getLineageJump()) >= lineageLength
+                ? event.getLineageJump()
+                : event.getReplacedEvent();
     }
 
     /**

@@ -34,7 +34,8 @@ final class JoinRuleLineage {
         List<StateEvent> events = new ArrayList<>();
         for (int index = winner; region.findSlot(index) != NONE; ) {
             events.add(graph.getEvent(index));
-            index = verdicts.skipCanceledEvents(AuthGraph.getIndex(events.getLast().replaced));
+            index = verdicts.skipCanceledEvents(
+                    AuthGraph.getIndex(events.getLast().getReplacedEvent()));
         }
         StateEvent newestActive = null;
         for (StateEvent event : events.reversed()) {
@@ -65,7 +66,7 @@ final class JoinRuleLineage {
 
     private static boolean rejectsEntry(StateEvent joinRules, StateEvent event, Membership membership) {
         return AuthRules.findStateViolation(
-                        event.change, event.levelsBefore, joinRules.change.joinRule(), membership, membership)
+                        event.change, event.getLevelsBefore(), joinRules.change.joinRule(), membership, membership)
                 != null;
     }
 }

@@ -75,7 +75,7 @@ final class KeyWinners {
                 boolean hasDemotion = Restrictions.listLevelChanges(event, work).stream()
                         .anyMatch(change -> Restrictions.isDemotion(event, change));
                 events.add(new RankedEvent(event, verdicts.findRank(event), hasDemotion));
-                index = verdicts.skipCanceledEvents(AuthGraph.getIndex(event.replaced));
+                index = verdicts.skipCanceledEvents(AuthGraph.getIndex(event.getReplacedEvent()));
             }
         }
         work.addOperations(events.size(), 300);

@@ -224,7 +224,7 @@ final class RankedReplay {
             Arrays.fill(levels, Long.MIN_VALUE);
             effective.stream().forEach(slot -> addPromotions(region.getEvent(slot), levels));
             for (int slot = region.size() - 1; slot >= 0; slot--) {
-                raiseLevel(levels, region.getEvent(slot).replaced, levels[slot]);
+                raiseLevel(levels, region.getEvent(slot).getReplacedEvent(), levels[slot]);
             }
             return levels;
         }

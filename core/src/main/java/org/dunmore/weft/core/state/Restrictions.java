@@ -99,13 +99,13 @@ final class Restrictions {
 
     /** Visits the use of {@code level} by the sender of {@code event}. */
     static void visitSenderUses(StateEvent event, long level, Visitor visitor) {
-        visitUser(Subject.SENDER_LEVEL, event.getSender(), event.levelsBefore, level, visitor);
+        visitUser(Subject.SENDER_LEVEL, event.getSender(), event.getLevelsBefore(), level, visitor);
     }
 
     /** Visits the thresholds that {@code event} must reach with {@code rank}, and the targets that it must exceed. */
     static void visitRankUses(StateEvent event, long rank, Visitor visitor) {
         StateChange change = event.change;
-        PowerLevels levels = event.levelsBefore;
+        PowerLevels levels = event.getLevelsBefore();
         if (isOwnMembership(event)) {
             return;
         }
@@ -136,7 +136,7 @@ final class Restrictions {
 
     /** Returns the level that the sender of {@code event} needs under the power levels before it. */
     static long computeNeed(StateEvent event) {
-        PowerLevels levels = event.levelsBefore;
+        PowerLevels levels = event.getLevelsBefore();
         return switch (event.change.kind()) {
             case POWER_LEVELS, SERVER_SEAL -> event.getSenderLevel();
             case MEMBER, USER_SEAL -> computeMemberNeed(event, levels);
@@ -164,7 +164,7 @@ final class Restrictions {
     }
 
     private static boolean replacesBan(StateEvent event) {
-        return StateEvent.getMembershipOrNone(event.replaced) == Membership.BAN;
+        return StateEvent.getMembershipOrNone(event.getReplacedEvent()) == Membership.BAN;
     }
 
     private static void visitUser(Subject subject, String userId, PowerLevels levels, long value, Visitor visitor) {

@@ -104,6 +104,15 @@ public final class StateEvent {
         return senderLevel;
     }
 
+    PowerLevels getLevelsBefore() {
+        return levelsBefore;
+    }
+
+    @Nullable
+    StateEvent getLineageJump() {
+        return lineageJump;
+    }
+
     /** Returns NONE unless this is a member event. */
     public Membership getMembership() {
         return change.membership();

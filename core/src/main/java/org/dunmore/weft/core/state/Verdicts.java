@@ -79,7 +79,8 @@ final class Verdicts {
     }
 
     private int getFallback(int index) {
-        return fallbacks.getOrDefault(index, AuthGraph.getIndex(graph.getEvent(index).replaced));
+        return fallbacks.getOrDefault(
+                index, AuthGraph.getIndex(graph.getEvent(index).getReplacedEvent()));
     }
 
     private boolean isCanceled(int index) {
