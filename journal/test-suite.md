@@ -91,3 +91,9 @@ five. `interop` is then the longest stage, at 369 to 424 s.
 
 Debian 12 packages Node.js 18, which is too old, so the script now says that before it builds.
 At e86720f, 13 of the 14 stages pass there. `scenario-power-loss` cannot mount its images, because the container has no loop device.
+
+## Ports of stopped servers
+
+One CI run failed with "Address already in use". In-process servers listened on ports that the kernel had chosen, and while a test had one stopped, another process could get its port.
+`LocalFederation` now keeps a socket bound to each port without listening (`LocalFederationTest`). In a namespace with four ephemeral ports, neither `bind` to port 0 nor `connect` then received that port.
+Clusters were not affected: their ports are below the ephemeral range.

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,14 +24,16 @@ class HostGroupTest {
 
     @BeforeEach
     void connectHosts() throws IOException {
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
-        for (int index : INDEXES) {
-            clocks.add(new RunClock());
-            groups.add(new HostGroup(Collections.nCopies(3, "127.0.0.1"), index, port, clocks.get(index)));
-            groups.get(index).connectToCoordinator();
+        // While a socket is bound to the port, Linux assigns it to no other process.
+        try (Socket reservation = new Socket()) {
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            int port = reservation.getLocalPort();
+            for (int index : INDEXES) {
+                clocks.add(new RunClock());
+                groups.add(new HostGroup(Collections.nCopies(3, "127.0.0.1"), index, port, clocks.get(index)));
+                groups.get(index).connectToCoordinator();
+            }
         }
     }
 

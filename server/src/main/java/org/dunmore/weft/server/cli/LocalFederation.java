@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,7 +17,6 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.dunmore.weft.server.ListenAddresses;
 import org.dunmore.weft.server.Server;
 import org.dunmore.weft.server.SystemTime;
 import org.dunmore.weft.server.config.ConfigException;
@@ -28,6 +30,7 @@ final class LocalFederation implements AutoCloseable {
 
     private final Path directory;
     private final Map<String, Server> runningServers = new LinkedHashMap<>();
+    private final List<Socket> portReservations = new ArrayList<>();
 
     LocalFederation(Path directory) {
         this.directory = directory;
@@ -97,13 +100,24 @@ final class LocalFederation implements AutoCloseable {
                         .anyMatch(peer -> peer.path("connected").asBoolean()));
     }
 
-    /** Starts a server whose configuration has the port 0, and writes the bound ports there. */
+    /** Replaces each port 0 in a server's configuration with a reserved port, and starts the server. */
     void startOnFreePorts(String name) throws IOException {
-        ListenAddresses bound = startServer(name).getAddresses();
-        // The file lists the listeners in this order. Commands and restarts need the bound ports in it.
-        for (var address : List.of(bound.federation(), bound.client(), bound.admin())) {
-            editConfig(name, ANY_LOOPBACK_PORT, HostAndPort.format(address));
+        while (Files.readString(getConfigFile(name)).contains(ANY_LOOPBACK_PORT)) {
+            editConfig(name, ANY_LOOPBACK_PORT, "127.0.0.1:" + reservePort());
         }
+        startServer(name);
+    }
+
+    /**
+     * Linux assigns a bound port to no other socket, so it stays free while its server is stopped. The server can
+     * listen on it, because both sockets have {@code SO_REUSEADDR} and this one does not listen.
+     */
+    private int reservePort() throws IOException {
+        Socket reservation = new Socket();
+        portReservations.add(reservation);
+        reservation.setReuseAddress(true);
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return reservation.getLocalPort();
     }
 
     /** Replaces the first occurrence of {@code oldText}. */
@@ -139,7 +153,10 @@ final class LocalFederation implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         runningServers.values().forEach(Server::close);
+        for (Socket reservation : portReservations) {
+            reservation.close();
+        }
     }
 }

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.cli;
 
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +31,7 @@ abstract class FederationFixture {
     }
 
     @AfterEach
-    void stopFederation() {
+    void stopFederation() throws IOException {
         federation.close();
     }
 
