@@ -5,4 +5,7 @@ Found by the reviewer of the deactivation IDs, on real servers. The join returne
 - Cause: an erased join lists no deactivation IDs, and the reactivation could not record a join that the server lacked.
 - Fix: a join that returns after a deactivation of the same run precedes it, so the account records it as ended.
 - Test: `ReactivationTest.erasedJoinThatReturnsAfterAReactivationIsEnded`.
-- Open: after a restart between the deactivation and the return, the erased join may as well be the present holder's, and is kept (`erasedJoinThatReturnsAfterARestartIsEnded`, expected to fail). Ending all such joins would remove present holders.
+- After a restart, and for a lost invite: a reactivation on a server that may lack events stores its time, and ends the invites and erased joins with an earlier timestamp. Ending all erased joins would remove present holders.
+  The stored time is lowered when the clock steps back. Tests: `erasedJoinThatReturnsAfterARestartIsEnded`, `inviteThatWasLostAtTheReactivationIsEnded`, `inviteAfterAReactivationInARecoveryIsKept`.
+- Cost: one write of the account for each returned join, and the account field `loss_cutoff_ts`. After such a reactivation, a new invite is declined if its sender's clock is still before that time.
+  A lost event whose clock was ahead of that time is kept.

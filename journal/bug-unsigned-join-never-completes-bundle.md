@@ -6,3 +6,5 @@ The cause and the fix are those of [bug-restored-reopener-splits-room.md](bug-re
 A bundle still lists a removal that its writer cannot prove. The recipient does lack that event, so a complete comparison would be a wrong answer.
 
 **Test.** `RestoredReopenerTest.bundleForTheLastServerIsComplete`.
+
+**Cost.** 64 bytes in a pack for each chain at a join that may reopen an empty room. No format changes.

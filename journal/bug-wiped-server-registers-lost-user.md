@@ -7,9 +7,11 @@
   Its display name is not copied into the returned rooms. The operator decides who gets the account, with `weft user reset-password`.
 - **Order.** A restore also returns an account's own events, which must lock nothing. Timestamps alone would fail on a wiped machine without a clock. So they decide only
   if the server has restarted since the registration, and knew a peer or suspected a loss at that start.
-- **Not covered.** That last case with a clock that was behind the earlier holder's joins (`RegistrationTest.accountOfAWipedServerWithASlowClockIsLockedAfterARestart`, expected to fail).
-  Only an ID in every member event of every registered user would tell that from an unnoticed rollback.
+- **Slow clocks.** An account that is registered while the server may lack events names its registration in all its member events, so a returned one without that locks it whatever the clock (`RegistrationTest.accountOfAWipedServerWithASlowClockIsLockedAfterARestart`).
+  `weft restore` ends that, because data that the operator created in between has no such field.
+- **Not covered.** A wiped server without seeds that restarts, with a clock that was behind the earlier holder's joins (`accountOfAWipedServerWithoutSeedsAndWithASlowClockIsLockedAfterARestart`, expected to fail).
+  It looks like a federation's first server, all of whose users would need the field. Locking on a timestamp in the future would lock rightful users of a resumed virtual machine.
 - **Clock steps.** A member event that is written while the clock is before the registration names that registration, and locks nothing (`returnOfAJoinThatFollowedABackwardClockStepLocksNothing`).
 - **Tests.** `RegistrationTest.accountOfAWipedServerGetsNoRoomOfAnEarlierHolder`, `lockOutlastsRestartsAndEndsWithAResetOfThePassword` and `returnOfAnAccountsOwnLaterEventsLocksNothing`.
-- **Cost.** Two optional fields of an account. The rightful owner who registers again is locked too. So is a user
+- **Cost.** Three optional fields of an account. The rightful owner who registers again is locked too. So is a user
   whose server is rolled back, without a copy of its files, to before its first contact.

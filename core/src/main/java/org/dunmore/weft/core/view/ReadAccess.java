@@ -86,6 +86,14 @@ public final class ReadAccess {
                 || getSetting(room.getCurrentFrontier()) == HistoryVisibility.WORLD_READABLE;
     }
 
+    /** Returns whether the user's present or latest join is {@linkplain Room#isMemberHidden hidden}. */
+    public boolean hasHiddenJoin() {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        StateEvent removal = Memberships.findDeparture(member);
+        StateEvent join = removal == null ? member : removal.getReplacedEvent();
+        return join != null && join.getMembership() == Membership.JOIN && room.isMemberHidden(join);
+    }
+
     /** Returns the frontier of the state that the user may read: for a former member, that after the departure. */
     public int getStateFrontier() {
         return departure == null

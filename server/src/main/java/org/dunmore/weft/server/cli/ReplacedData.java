@@ -27,6 +27,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     String copyLaterChanges() {
         // The accounts that are copied below replace these marks.
         restored.applyWrites(Accounts::markDeactivationsUnconfirmed);
+        restored.applyWrites(Accounts::clearEventMarking);
         if (!Database.hasDatabase(directory)) {
             addUnlistedUploads();
             return formatWarning("there is no previous database");

@@ -15,9 +15,11 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.StrippedState;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,12 +47,22 @@ class ReactivationTest {
     private final List<String> roomIds = new ArrayList<>();
     private volatile boolean isRecovering;
 
+    /** Whether a member has confirmed the rooms, so that a recovery waits only for servers outside them. */
+    private volatile boolean areRoomsCompared;
+
+    /** Limits {@code mayLackEvents(null)} to a reactivation, because a denied request would wait for the recovery. */
+    private volatile boolean isReactivating;
+
     ReactivationTest() {
         south.gateway.recovery = new FinishedRecovery() {
             @Override
             public boolean mayLackEvents(@Nullable RoomId roomId) {
-                // With null, a denied request would wait for the recovery.
-                return isRecovering && roomId != null;
+                return isRecovering && (roomId != null || isReactivating);
+            }
+
+            @Override
+            public boolean isRecovering(RoomId roomId) {
+                return isRecovering && !areRoomsCompared;
             }
         };
     }
@@ -185,7 +197,6 @@ class ReactivationTest {
     }
 
     @Test
-    @ExpectedToFail("an invite lists no deactivation, so one that returns after a reactivation counts as new")
     void inviteThatWasLostAtTheReactivationIsEnded() {
         String roomId = createRoom("private_chat");
         MemoryStore backup = createBackup();
@@ -197,6 +208,82 @@ class ReactivationTest {
         healAndSweep();
 
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -86_400_000})
+    void inviteAfterAReactivationInARecoveryIsKept(long clockStepMillis) {
+        String roomId = createRoom("private_chat");
+        restoreBackup(createBackup());
+        deactivateNurse();
+        reactivateNurse();
+        south.nowMillis += clockStepMillis;
+        healAndSweep();
+        north.nowMillis = south.nowMillis;
+
+        inviteNurse(roomId);
+        healAndSweep();
+
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void leaveWaitsForNoServerOutsideTheRoom() {
+        assertLeaveIsWrittenAfterTheRoomsComparison(createPrivateRoomWithNurse());
+    }
+
+    @Test
+    @ExpectedToFail("in version 12 the leave would remove a lost invitee, whom only an uncompared server may hold")
+    void leaveInVersion12WaitsForNoServerOutsideTheRoom() {
+        String roomId = getNurse().createRoom("{'room_version':'12'}");
+        assertLeaveIsWrittenAfterTheRoomsComparison(roomId);
+    }
+
+    private void assertLeaveIsWrittenAfterTheRoomsComparison(String roomId) {
+        restoreBackup(createBackup());
+        areRoomsCompared = true;
+
+        deactivateNurse();
+
+        assertThat(south.getRoom(roomId).getCurrentState().getMembership(NURSE_ID))
+                .isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void deactivationOfDivergedDataKeepsTheEndedInvitesOfTheBackup() {
+        String roomId = createRoom("private_chat");
+        MemoryStore olderBackup = createBackup();
+        inviteNurse(roomId);
+        owner.put("/rooms/" + roomId + "/state/m.room.power_levels", "{'users':{}}")
+                .assertOk();
+        getModerator().changeMembership(roomId, "kick", NURSE_ID).assertOk();
+        deactivateNurse();
+        reactivateNurse();
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        deactivateNurse();
+        ApiFixture.runOnLoop(() -> Accounts.copyDeactivations(south.store, backup));
+        startServer(backup);
+
+        JsonNode account = new JsonTable(backup, Table.ACCOUNTS).find(NURSE_ID);
+        assertThat(account.path("deactivation_ids")).hasSize(2);
+        assertThat(account.path("ended_event_ids")).hasSize(1);
+        reactivateNurse();
+        exchangeEvents();
+        assertNoAccess(roomId);
+    }
+
+    @Test
+    void earlierRoomHasAnEmptyHistory() {
+        String roomId = createPrivateRoomWithNurse();
+        getNurse().sendText(roomId, "secret").assertOk();
+        deactivateNurse();
+        reactivateNurse();
+
+        JsonNode page = getNurse().get("/rooms/" + roomId + "/messages?dir=b").assertOk();
+
+        assertThat(page.propertyNames()).containsExactlyInAnyOrder("start", "chunk");
+        assertNoAccess(roomId);
     }
 
     @ParameterizedTest
@@ -292,8 +379,6 @@ class ReactivationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "an erased join lists no deactivation, and a restart loses the order of the deactivation and the loss")
     void erasedJoinThatReturnsAfterARestartIsEnded() {
         assertErasedJoinIsEnded(true);
     }
@@ -399,10 +484,7 @@ class ReactivationTest {
                 List.of(permittedJoins, replicatedJoins, localJoins).forEach(Set::clear);
             } else {
                 reactivateNurse();
-                // See inviteThatWasLostAtTheReactivationIsEnded.
-                if (!isRecovering) {
-                    permittedInvites.clear();
-                }
+                permittedInvites.clear();
             }
             isActive = !isActive;
         }
@@ -416,7 +498,10 @@ class ReactivationTest {
         User nurse = getNurse();
         assertThat(nurse.get("/sync").assertOk().path("rooms").toString()).doesNotContain(roomId);
         assertThat(nurse.get("/joined_rooms").assertOk().path("joined_rooms")).isEmpty();
-        assertThat(nurse.get("/rooms/" + roomId + "/messages?dir=b").status()).isEqualTo(403);
+        ApiFixture.Reply page = nurse.get("/rooms/" + roomId + "/messages?dir=b");
+        assertThat(page.status()).isIn(200, 403);
+        assertThat(page.body().path("chunk")).isEmpty();
+        assertThat(nurse.get("/rooms/" + roomId + "/state").status()).isEqualTo(403);
         assertThat(nurse.sendText(roomId, "hello").status()).isEqualTo(403);
         assertThat(nurse.joinRoom(roomId).status()).isEqualTo(403);
     }
@@ -451,8 +536,10 @@ class ReactivationTest {
     }
 
     private void reactivateNurse() {
+        isReactivating = true;
         ApiFixture.submitToLoop(() -> south.api.getAccounts().reactivateUser("nurse", PASSWORD))
                 .join();
+        isReactivating = false;
         nurseToken = south.logIn("nurse", PASSWORD).getString("access_token");
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -51,6 +52,9 @@ public final class Accounts {
 
     /** Repeats that time in a member event whose timestamp precedes it, because the clock has stepped back. */
     private static final String REGISTRATION_CONTENT_KEY = "org.dunmore.weft.registration_ts";
+
+    /** Set if the server may have lacked events at the registration. Every own member event then repeats that time. */
+    private static final String MARKS_EVENTS = "marks_events";
 
     /** Marks a password that data format 6 or later has set, so one that is newer than that of any format 5 backup. */
     private static final String PASSWORD_FORMAT = "password_format";
@@ -98,7 +102,8 @@ public final class Accounts {
             Deactivations copied = Deactivations.readFrom(account);
             Deactivations known = Deactivations.readFrom(targetAccounts.find(userId));
             if (copied != null && !copied.isActive() && (known == null || !known.followsDeactivation(copied))) {
-                targetAccounts.put(account, userId);
+                targetAccounts.put(
+                        known == null ? account : copied.mergeEarlier(known).writeTo(account), userId);
             }
         });
     }
@@ -135,8 +140,8 @@ public final class Accounts {
                         && (event.getMembership() == Membership.JOIN || event.getMembership() == Membership.KNOCK);
                 event = event.getReplacedEvent()) {
             EventBody body = room.getEvent(event.getPosition()).getBody();
-            if (known.endsMembership(event.getId(), body)
-                    && (copied == null || !copied.endsMembership(event.getId(), body))) {
+            if (known.endsMembership(event.getId(), body, event.getTimestamp())
+                    && (copied == null || !copied.endsMembership(event.getId(), body, event.getTimestamp()))) {
                 eventIds.add(event.getId());
             }
         }
@@ -151,6 +156,16 @@ public final class Accounts {
                 accounts.put(
                         account.put(Deactivations.UNCONFIRMED, true),
                         account.get("user_id").stringValue());
+            }
+        }
+    }
+
+    /** Clears {@link #MARKS_EVENTS} in a restored store, because later data may have written a holder's events without it. */
+    public static void clearEventMarking(KeyValueStore store) {
+        JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
+        for (ObjectNode account : accounts.list()) {
+            if (account.remove(MARKS_EVENTS) != null) {
+                accounts.put(account, account.get("user_id").stringValue());
             }
         }
     }
@@ -251,6 +266,11 @@ public final class Accounts {
             }
             if (isDeactivationConfirmed(userId)) {
                 reactivationListener.accept(userId);
+                if (context.gateway().getRecovery().mayLackEvents(null)) {
+                    updateDeactivations(
+                            userId,
+                            known -> known.replaceLossCutoff(context.time().getWallMillis()));
+                }
             }
             Deactivations deactivations = Objects.requireNonNull(deactivationsByUser.get(userId));
             storeAccount(createAccount(userId, deactivations.appendReactivation()), passwordHash);
@@ -290,22 +310,35 @@ public final class Accounts {
         return deactivations != null && deactivations.isActive();
     }
 
-    private boolean isDeactivationConfirmed(String userId) {
+    /** Returns whether the user is deactivated, and no reactivation may be lost. */
+    public boolean isDeactivationConfirmed(String userId) {
         Deactivations deactivations = deactivationsByUser.get(userId);
         return deactivations != null && deactivations.isConfirmed();
     }
 
-    /** Returns whether a deactivation of {@code userId} ends the join, invite or knock with {@code eventId} and {@code body}. */
-    public boolean isMembershipEnded(String userId, EventId eventId, EventBody body) {
+    /** Returns whether a deactivation of {@code userId} ends the join, invite or knock with these properties. */
+    public boolean isMembershipEnded(String userId, EventId eventId, EventBody body, long timestamp) {
         Deactivations deactivations = deactivationsByUser.get(userId);
-        return deactivations != null && deactivations.endsMembership(eventId, body);
+        return deactivations != null && deactivations.endsMembership(eventId, body, timestamp);
     }
 
     /** Records that the member events {@code eventIds} stay ended after a reactivation of {@code userId}. */
     public void recordEndedEvents(String userId, Collection<EventId> eventIds) {
-        Deactivations deactivations = Objects.requireNonNull(deactivationsByUser.get(userId));
-        storeAccount(
-                deactivations.appendEndedEvents(eventIds).writeTo(Objects.requireNonNull(accounts.find(userId))), null);
+        updateDeactivations(userId, known -> known.appendEndedEvents(eventIds));
+    }
+
+    /** Lowers a loss cutoff that is in the future after a backward clock step, because it would end new memberships. */
+    public void clampLossCutoff(String userId) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        long now = context.time().getWallMillis();
+        if (deactivations != null && deactivations.lossCutoffMillis() > now) {
+            updateDeactivations(userId, known -> known.replaceLossCutoff(now));
+        }
+    }
+
+    private void updateDeactivations(String userId, UnaryOperator<Deactivations> update) {
+        Deactivations deactivations = update.apply(Objects.requireNonNull(deactivationsByUser.get(userId)));
+        storeAccount(deactivations.writeTo(Objects.requireNonNull(accounts.find(userId))), null);
     }
 
     /** Returns {@code body}, with the fields that order a user's own member event after the account's last change. */
@@ -314,14 +347,16 @@ public final class Accounts {
         if (account == null) {
             return body;
         }
+        clampLossCutoff(body.sender());
         ObjectNode fields = JsonFields.createObject();
         Deactivations deactivations = deactivationsByUser.get(body.sender());
         if (deactivations != null && deactivations.isActive()) {
             deactivations.addIdsTo(fields);
         }
         if (account.has(REGISTRATION_MILLIS)
-                && context.time().getWallMillis()
-                        < account.get(REGISTRATION_MILLIS).longValue()) {
+                && (account.has(MARKS_EVENTS)
+                        || context.time().getWallMillis()
+                                < account.get(REGISTRATION_MILLIS).longValue())) {
             fields.set(REGISTRATION_CONTENT_KEY, account.get(REGISTRATION_MILLIS));
         }
         ObjectNode content = fields.isEmpty() ? null : Json.parseObject(body.content());
@@ -401,7 +436,11 @@ public final class Accounts {
 
     /** Creates an account for a client. Nobody can log in to it again if {@code passwordHash} is null. */
     void registerUser(String userId, @Nullable ObjectNode passwordHash) {
-        insertUser(createAccount(userId).put(REGISTRATION_MILLIS, context.time().getWallMillis()), passwordHash);
+        ObjectNode account =
+                createAccount(userId).put(REGISTRATION_MILLIS, context.time().getWallMillis());
+        insertUser(
+                context.gateway().getRecovery().mayLackEvents(null) ? account.put(MARKS_EVENTS, true) : account,
+                passwordHash);
         changedAfterLossUserIds.add(userId);
     }
 
@@ -420,10 +459,7 @@ public final class Accounts {
         }
         Deactivations deactivations = deactivationsByUser.get(userId);
         boolean precedesChange = changedAfterLossUserIds.contains(userId);
-        if (account.has(REGISTRATION_MILLIS)
-                && (precedesChange
-                        || precedesRegistration(
-                                event, account.get(REGISTRATION_MILLIS).longValue()))) {
+        if (account.has(REGISTRATION_MILLIS) && (precedesChange || precedesRegistration(event, account))) {
             LOG.warn(
                     "locked {}: a lost account had this user ID, and its rooms are returning."
                             + " \"weft user reset-password\" gives them to their owner",
@@ -447,8 +483,10 @@ public final class Accounts {
         }
     }
 
-    private static boolean precedesRegistration(StoredEvent event, long registrationMillis) {
-        return event.getTimestamp() < registrationMillis
+    private static boolean precedesRegistration(StoredEvent event, ObjectNode account) {
+        long registrationMillis = account.get(REGISTRATION_MILLIS).longValue();
+        return (event.getTimestamp() < registrationMillis
+                        || (account.has(MARKS_EVENTS) && event.getBody().erasure() == null))
                 && Contents.parseContent(event.getBody())
                                 .path(REGISTRATION_CONTENT_KEY)
                                 .longValue(-1)

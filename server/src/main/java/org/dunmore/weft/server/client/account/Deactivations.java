@@ -19,6 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param ids the IDs of the latest deactivations, oldest first
  * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
  * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost it
+ * @param lossCutoffMillis the time of the last reactivation on data that may have lacked events, or 0. It ends the
+ *     earlier invites and erased joins, which that reactivation could not record
  * @param isActive whether a reactivation has followed the last deactivation
  * @param isUnconfirmed whether a lost reactivation may have followed it
  */
@@ -26,6 +28,7 @@ record Deactivations(
         List<String> ids,
         Set<String> endedEventIds,
         Set<String> keptEventIds,
+        long lossCutoffMillis,
         boolean isActive,
         boolean isUnconfirmed) {
     static final String DEACTIVATED = "deactivated";
@@ -34,6 +37,7 @@ record Deactivations(
     private static final String IDS = "deactivation_ids";
     private static final String ENDED_EVENT_IDS = "ended_event_ids";
     private static final String KEPT_EVENT_IDS = "kept_event_ids";
+    private static final String LOSS_CUTOFF_MILLIS = "loss_cutoff_ts";
     private static final String CONTENT_KEY = "org.dunmore.weft.deactivations";
 
     /** Stands for a deactivation of data format 5 or earlier. A join after its reactivation may list no ID. */
@@ -52,6 +56,7 @@ record Deactivations(
                 account.has(IDS) ? readStrings(account.get(IDS)) : List.of(LEGACY_ID),
                 new LinkedHashSet<>(readStrings(account.path(ENDED_EVENT_IDS))),
                 new LinkedHashSet<>(readStrings(account.path(KEPT_EVENT_IDS))),
+                account.path(LOSS_CUTOFF_MILLIS).longValue(0),
                 !account.has(DEACTIVATED),
                 account.has(UNCONFIRMED));
     }
@@ -69,6 +74,7 @@ record Deactivations(
                         MAX_ID_COUNT),
                 earlier == null ? Set.of() : earlier.endedEventIds,
                 Set.of(),
+                earlier == null ? 0 : earlier.lossCutoffMillis,
                 false,
                 false);
     }
@@ -76,21 +82,42 @@ record Deactivations(
     /** Returns null for a deactivation whose ended joins cannot be told from those of a lost reactivation. */
     @Nullable
     Deactivations appendReactivation() {
-        return isUnconfirmed && isLegacy() ? null : new Deactivations(ids, endedEventIds, keptEventIds, true, false);
+        return isUnconfirmed && isLegacy()
+                ? null
+                : new Deactivations(ids, endedEventIds, keptEventIds, lossCutoffMillis, true, false);
     }
 
     Deactivations appendEndedEvents(Collection<EventId> eventIds) {
-        return new Deactivations(ids, appendEventIds(endedEventIds, eventIds), keptEventIds, isActive, isUnconfirmed);
+        return new Deactivations(
+                ids, appendEventIds(endedEventIds, eventIds), keptEventIds, lossCutoffMillis, isActive, isUnconfirmed);
     }
 
     Deactivations appendKeptEvents(Collection<EventId> eventIds) {
-        return new Deactivations(ids, endedEventIds, appendEventIds(keptEventIds, eventIds), isActive, isUnconfirmed);
+        return new Deactivations(
+                ids, endedEventIds, appendEventIds(keptEventIds, eventIds), lossCutoffMillis, isActive, isUnconfirmed);
+    }
+
+    Deactivations replaceLossCutoff(long millis) {
+        return new Deactivations(ids, endedEventIds, keptEventIds, millis, isActive, isUnconfirmed);
+    }
+
+    /** Returns this record with the IDs and ended events of {@code earlier}, a record from diverged data, before its own. */
+    Deactivations mergeEarlier(Deactivations earlier) {
+        return new Deactivations(
+                appendValues(
+                        earlier.ids.stream().filter(id -> !ids.contains(id)).toList(), ids.stream(), MAX_ID_COUNT),
+                new LinkedHashSet<>(appendValues(earlier.endedEventIds, endedEventIds.stream(), MAX_EVENT_COUNT)),
+                keptEventIds,
+                Math.max(lossCutoffMillis, earlier.lossCutoffMillis),
+                isActive,
+                isUnconfirmed);
     }
 
     ObjectNode writeTo(ObjectNode account) {
         ids.forEach(account.putArray(IDS)::add);
         endedEventIds.forEach(account.putArray(ENDED_EVENT_IDS)::add);
         keptEventIds.forEach(account.putArray(KEPT_EVENT_IDS)::add);
+        account.put(LOSS_CUTOFF_MILLIS, lossCutoffMillis);
         if (!isActive) {
             account.put(DEACTIVATED, true);
         }
@@ -106,12 +133,13 @@ record Deactivations(
         return !isActive && !isUnconfirmed;
     }
 
-    /** Returns whether the last deactivation ends the join, invite or knock with {@code eventId} and {@code body}. */
-    boolean endsMembership(EventId eventId, EventBody body) {
+    /** Returns whether the last deactivation ends the join, invite or knock with these properties. */
+    boolean endsMembership(EventId eventId, EventBody body, long timestamp) {
         if (endedEventIds.contains(eventId.toString())) {
             return true;
         }
-        return !keptEventIds.contains(eventId.toString()) && (isOrderKnown(body) ? !isListedIn(body) : isConfirmed());
+        return !keptEventIds.contains(eventId.toString())
+                && (isOrderKnown(body) ? !isListedIn(body) : (isConfirmed() || timestamp < lossCutoffMillis));
     }
 
     /** Returns whether {@code body} shows if it precedes or follows the last deactivation. */
@@ -127,7 +155,7 @@ record Deactivations(
 
     /** Returns whether this record has the last deactivation of {@code other}, and a change that followed it. */
     boolean followsDeactivation(Deactivations other) {
-        return ids.contains(other.ids.getLast()) && (isActive || !ids.equals(other.ids));
+        return ids.contains(other.ids.getLast()) && (isActive || !ids.getLast().equals(other.ids.getLast()));
     }
 
     private boolean isLegacy() {

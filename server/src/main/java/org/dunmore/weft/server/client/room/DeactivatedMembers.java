@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -18,6 +19,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.slf4j.Logger;
@@ -82,6 +84,7 @@ final class DeactivatedMembers {
             return;
         }
         for (String userId : userIds) {
+            accounts.clampLossCutoff(userId);
             for (RemoteInvite invite : List.copyOf(context.gateway().getInvites(userId))) {
                 if (!isEnded(userId, invite)) {
                     continue;
@@ -110,9 +113,10 @@ final class DeactivatedMembers {
 
     /** A leave that waits for the recovery prevents no reactivation, because its room is hidden from the account. */
     private boolean hasMembership(String userId) {
-        return context.gateway().getInvites(userId).stream().anyMatch(invite -> !mayLackEvents(invite.roomId()))
+        return context.gateway().getInvites(userId).stream()
+                        .anyMatch(invite -> !awaitsRecovery(userId, invite.roomId()))
                 || context.rooms().getRooms().stream()
-                        .anyMatch(room -> needsLeave(userId, room) && !mayLackEvents(room.getId()));
+                        .anyMatch(room -> needsLeave(userId, room) && !awaitsRecovery(userId, room.getId()));
     }
 
     /** Records every invite, because a backup may show any of them as pending, and the last join of each room. */
@@ -146,22 +150,33 @@ final class DeactivatedMembers {
                 && accounts.isMembershipEnded(
                         member.getStateKey(),
                         member.getId(),
-                        room.getEvent(member.getPosition()).getBody());
+                        room.getEvent(member.getPosition()).getBody(),
+                        member.getTimestamp());
     }
 
+    /** A delivered invite has no timestamp. */
     private boolean isEnded(String userId, RemoteInvite invite) {
         return accounts.isMembershipEnded(
-                userId, invite.eventId(), invite.strippedState().getLast());
+                userId, invite.eventId(), invite.strippedState().getLast(), Long.MAX_VALUE);
     }
 
-    /** A lost leave or a later join may then return, and a second leave would undo that join or the user's invites. */
-    private boolean mayLackEvents(RoomId roomId) {
-        return context.gateway().getRecovery().mayLackEvents(roomId);
+    /**
+     * Returns whether lost events may return that a leave would undo. These are a reactivated user's join, and in version 12
+     * the user's invites. Without either, the leave waits only for the comparison with one member.
+     */
+    private boolean awaitsRecovery(String userId, RoomId roomId) {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        Room room = context.rooms().findRoom(roomId);
+        return recovery.mayLackEvents(roomId)
+                && (room == null
+                        || room.getStateGraph().getRoomVersion() == RoomVersion.MATRIX_12
+                        || !accounts.isDeactivationConfirmed(userId)
+                        || recovery.isRecovering(roomId));
     }
 
     /** Leaves are a millisecond apart, so that a user with many rooms does not stall the event loop. */
     private void scheduleLeave(Leave leave) {
-        if (!mayLackEvents(leave.roomId) && pendingLeaves.add(leave)) {
+        if (!awaitsRecovery(leave.userId, leave.roomId) && pendingLeaves.add(leave)) {
             var _ = context.eventLoop()
                     .schedule(() -> authorLeave(leave), pendingLeaves.size() - 1, TimeUnit.MILLISECONDS);
         }
@@ -190,7 +205,7 @@ final class DeactivatedMembers {
         boolean isEnded = invite.isPresent()
                 ? isEnded(leave.userId, invite.get())
                 : room != null && needsLeave(leave.userId, room);
-        if (!isEnded || mayLackEvents(leave.roomId)) {
+        if (!isEnded || awaitsRecovery(leave.userId, leave.roomId)) {
             return CompletableFuture.completedFuture(null);
         }
         invite.ifPresent(ended -> accounts.recordEndedEvents(leave.userId, List.of(ended.eventId())));

@@ -3,14 +3,13 @@ package org.dunmore.weft.server.client.timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
@@ -30,7 +29,19 @@ final class HistoryEndpoints {
     }
 
     CompletableFuture<Response> getMessages(Request request) {
-        RoomReader reader = services.openReader(request);
+        RoomReader foundReader = services.findReader(request);
+        if (foundReader != null
+                && !foundReader.access().canReadRoom()
+                && foundReader.access().hasHiddenJoin()) {
+            // A reactivated account is a former member, but the history belongs to its earlier holder.
+            String start = HistoryToken.fromLogPosition(0).formatToken(foundReader);
+            return CompletableFuture.completedFuture(Response.fromJson(Map.of(
+                    "start",
+                    Objects.requireNonNullElse(request.findQueryParameter("from"), start),
+                    "chunk",
+                    List.of())));
+        }
+        RoomReader reader = TimelineServices.requireReadable(foundReader);
         String direction = Objects.requireNonNullElse(request.findQueryParameter("dir"), "f");
         if (!direction.equals("b") && !direction.equals("f")) {
             throw MatrixException.createInvalidParameterError("query parameter dir must be b or f");
@@ -167,9 +178,7 @@ final class HistoryEndpoints {
 
     /** The specification answers /event with 404 also if the room is forbidden. */
     RoomReader openEventReader(Request request) {
-        Viewer viewer = services.userData().authenticateRequest(request);
-        Room room = services.rooms().findRoom(request.parsePathParameter("roomId", RoomId::parse));
-        RoomReader reader = room == null ? null : services.openReader(viewer, room);
+        RoomReader reader = services.findReader(request);
         if (reader == null || reader.isForgotten()) {
             throw createNotFound();
         }

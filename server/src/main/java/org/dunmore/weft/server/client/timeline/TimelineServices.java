@@ -7,6 +7,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
+import org.jspecify.annotations.Nullable;
 
 /** What the reading endpoints share. All of it belongs to the event loop. */
 record TimelineServices(
@@ -29,9 +30,18 @@ record TimelineServices(
 
     /** Returns a reader for the room in the request's path. An unknown room and a forbidden one look alike. */
     RoomReader openReader(Request request) {
+        return requireReadable(findReader(request));
+    }
+
+    /** Returns a reader whose access is unchecked, or null if the room in the request's path is unknown. */
+    @Nullable
+    RoomReader findReader(Request request) {
         Viewer viewer = userData.authenticateRequest(request);
         Room room = rooms.findRoom(request.parsePathParameter("roomId", RoomId::parse));
-        RoomReader reader = room == null ? null : openReader(viewer, room);
+        return room == null ? null : openReader(viewer, room);
+    }
+
+    static RoomReader requireReadable(@Nullable RoomReader reader) {
         if (reader == null || !reader.access().canReadRoom() || reader.isForgotten()) {
             throw MatrixException.createForbiddenError("the user is not and was not a member of this room");
         }
