@@ -8,4 +8,4 @@ Found by the reviewer of the seal changes, by reading. The rule of eight arrival
 
 **Test.** `AutoSealTest.doesNotSealWhileTheServerReceivesEventsThatPrecedeTheChange` again starts with 59 arrivals without an answer. `BackdateAfterBanTest` still requires 85 s for withheld heads.
 
-**Cost.** An attacker that also withholds the pong is sealed after 10 minutes, like one that invents a head.
+**Cost.** An attacker that also withholds the pong is sealed after 10 minutes, like one that invents a head. [No rule has both](unavoidable-limits.md#a-seal-in-80-s-for-a-server-that-withholds-its-pongs).

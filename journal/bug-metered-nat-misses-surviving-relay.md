@@ -11,4 +11,4 @@ by waiting time until one is granted. The simulated heal takes 15 s.
 
 **Cost.** Rooms without a parent give up one retry in 10 s, which on a metered server can be every second one.
 
-**Test.** `SimulatedRunTest.meteredServersBehindNatReachTheSurvivingRelay`.
+**Test.** `SimulatedRunTest.meteredServersBehindNatReachTheSurvivingRelay`, and for the turn `ConnectionPlannerTest.inviteGetsDialsBesideARoomWithoutAParent`.

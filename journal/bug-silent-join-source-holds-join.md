@@ -8,7 +8,8 @@ From the recorded bugs. A join whose only source accepted each subscription and 
 
 **Tests.** `HostileJoinSourceTest.joinFailsWithinTwoMinutesIfNoSourceSendsAnEvent`. `joinReturnsToANamedServerThatHasBecomeReachable` required such a join to be waiting after 150 s, and now heals after 70 s.
 
-**Cost.** A join gets 502 if an honest source delays it for 100 s. A join that waited behind a silent source used to survive a cut of 100 to 256 s to its named server, and now fails; the shorter cut in the test above no longer covers that.
+**Cost.** A join gets 502 if an honest source delays it for 100 s. A join that waited behind a silent source used to survive a cut of 100 to 256 s to its named server, and now fails, and succeeds when it is repeated (`joinReturnsToANamedServerAfterACutOf150Seconds`, expected to fail; `joinThatFailedInALongCutSucceedsWhenItIsRepeated`).
+A longer limit while a named server is unreachable would let a silent source hold every join that names one dead server.
 A hostile source that sends 8 kbit/s still gets the longer limit, since only a whole pack can be checked (`FalseDelayTest.joinFailsWithinTwoMinutesIfItsSourceSendsAnEndlessPack`, expected to fail).
 
 ## `Busy`

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 joins a room that only the hostile server 1 claims to serve at first. */
 class HostileJoinSourceTest {
@@ -36,8 +37,30 @@ class HostileJoinSourceTest {
 
     @Test
     void joinReturnsToANamedServerThatHasBecomeReachable() {
+        assertJoinOutlastsCut(70_000);
+    }
+
+    @Test
+    @ExpectedToFail("a join fails after 100 s without an event, which joinFailsWithinTwoMinutes requires")
+    void joinReturnsToANamedServerAfterACutOf150Seconds() {
+        assertJoinOutlastsCut(150_000);
+    }
+
+    @Test
+    void joinThatFailedInALongCutSucceedsWhenItIsRepeated() {
         CompletableFuture<EventId> secondJoin = simulation.getUser(2).joinRoom(roomId, simulation.getServer(3));
-        simulation.runFor(70_000);
+        simulation.runFor(150_000);
+        simulation.getNetwork().healNetwork();
+
+        simulation.awaitResult(
+                secondJoin.exceptionallyCompose(_ -> simulation.getUser(2).joinRoom(roomId, simulation.getServer(3))));
+
+        assertThat(simulation.getServer(2).isJoined(roomId)).isTrue();
+    }
+
+    private void assertJoinOutlastsCut(long cutMillis) {
+        CompletableFuture<EventId> secondJoin = simulation.getUser(2).joinRoom(roomId, simulation.getServer(3));
+        simulation.runFor(cutMillis);
         assertThat(secondJoin).isNotDone();
         simulation.getNetwork().healNetwork();
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -124,6 +126,28 @@ class ConnectionPlannerTest {
         sites.fixture.simulation().runFor(2500);
 
         assertThat(sites.west).filteredOn(pingSenders::contains).hasSizeGreaterThan(3);
+    }
+
+    /** The metered server 3 retries its dead parents, which alone would take its whole budget. */
+    @Test
+    void inviteGetsDialsBesideARoomWithoutAParent() {
+        Simulation simulation = new Simulation(1, 5);
+        simulation.getServer(3).setMetered(true);
+        Fixture fixture = Fixture.createFixture(simulation, 4);
+        RoomId roomId = simulation.awaitResult(fixture.getUser(3).createRoom("invite"));
+        simulation.selectServers(0, 1, 2, 4).forEach(SimulatedServer::kill);
+        simulation.awaitResult(fixture.getUser(3).setMembership(roomId, fixture.getUser(4), "invite"));
+        simulation.repeatAction(10_000, () -> {
+            var _ = fixture.getUser(3).sendMessage(fixture.roomId());
+        });
+        simulation.runFor(300_000);
+        LongSupplier dialCount =
+                () -> fixture.getNetwork().countDials(simulation.selectServers(3), simulation.selectServers(4));
+
+        for (int index = 0; index < 5; index++) {
+            long formerCount = dialCount.getAsLong();
+            simulation.runUntil(() -> dialCount.getAsLong() > formerCount, 60_000, () -> "no dial of the invitee");
+        }
     }
 
     @Test

@@ -128,6 +128,17 @@ record Fixture(Simulation simulation, RoomId roomId) {
         getServer(index).start();
     }
 
+    /** Forks the chain of server 0 by a restore in a split. Servers 0 and 1 then hold both branches. */
+    void forkByRestore() {
+        SimulatedServer.Snapshot snapshot = getServer(0).takeSnapshot();
+        awaitEvent(1, sendMessage(0));
+        splitNetwork(0);
+        restartServer(0, server -> server.restoreDisk(snapshot));
+        sendMessage(0);
+        getNetwork().healNetwork();
+        awaitConvergence(0, 1);
+    }
+
     /** Fails unless the server stores the event within P4's bound. Returns the elapsed milliseconds. */
     long awaitEvent(int index, EventId eventId) {
         return simulation.runUntil(

@@ -18,13 +18,7 @@ class ForkProbationTest {
         ForkFloods floods = new ForkFloods(fixture.getRoom(1));
         for (int count = 1; count <= 36; count++) {
             fixture.simulation().runFor(3_600_000);
-            SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
-            fixture.awaitEvent(1, fixture.sendMessage(0));
-            fixture.splitNetwork(0);
-            fixture.restartServer(0, server -> server.restoreDisk(snapshot));
-            fixture.sendMessage(0);
-            fixture.getNetwork().healNetwork();
-            fixture.awaitConvergence(0, 1);
+            fixture.forkByRestore();
 
             assertThat(floods.isFlooding(key, true, count * intervalMillis))
                     .as("a flood after %d forks", count)

@@ -179,13 +179,7 @@ class SlowPeerTest {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         for (int count = 0; count < restoreCount; count++) {
             simulation.runFor(intervalMillis);
-            SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
-            fixture.awaitEvent(1, fixture.sendMessage(0));
-            fixture.splitNetwork(0);
-            fixture.restartServer(0, server -> server.restoreDisk(snapshot));
-            fixture.sendMessage(0);
-            simulation.getNetwork().healNetwork();
-            fixture.awaitConvergence(0, 1);
+            fixture.forkByRestore();
         }
         fixture.awaitEvent(0, simulation.awaitResult(fixture.getUser(1).leaveRoom(fixture.roomId())));
         fixture.getServer(1).kill();

@@ -119,6 +119,15 @@ class RegistrationTest {
     }
 
     @Test
+    @ExpectedToFail("the store is the same as that of aPowerLevelReservesTheNameOfAnInvitedUser")
+    void inviteeWithAPowerLevelCanRegisterLater() {
+        server.registerUser("amal")
+                .createRoom("{'invite':['@bo:a.test'],'power_level_content_override':{'users':{'@bo:a.test':100}}}");
+
+        anonymous.get("/register/available?username=bo").assertOk();
+    }
+
+    @Test
     void aPowerLevelReservesTheNameOfAnInvitedUser() {
         User amal = server.registerUser("amal");
         server.registerUser("bo");

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +26,9 @@ class CheckpointsTest {
         try (Database database = new Database(directory)) {
             Path checkpoint = database.createCheckpoint();
             leftover = Files.move(checkpoint, Path.of(checkpoint + suffix));
+        }
+        if (suffix.isEmpty()) {
+            Files.setLastModifiedTime(leftover, FileTime.fromMillis(0));
         }
         try (Database database = new Database(directory)) {
             database.purgeDeletedData();
@@ -45,6 +51,34 @@ class CheckpointsTest {
             DataDirectories.deleteDirectory(checkpoint);
             database.awaitCheckpointRelease();
         }
+    }
+
+    /** The modification time is in the future, as after a backward step of the clock. */
+    @Test
+    void checkpointOfAnEarlierProcessStaysForOneLifetime() throws IOException {
+        Path checkpoint = Files.createDirectory(directory.resolve(Database.CHECKPOINT_PREFIX + 1));
+        Files.setLastModifiedTime(checkpoint, FileTime.from(Instant.now().plus(Duration.ofDays(1))));
+        AtomicLong nanos = new AtomicLong();
+        Checkpoints checkpoints = new Checkpoints(directory, nanos::get);
+        checkpoints.deleteAbandoned();
+
+        nanos.set(Checkpoints.LIFETIME.toNanos());
+        checkpoints.deleteAbandoned();
+        assertThat(checkpoint).exists();
+
+        nanos.incrementAndGet();
+        checkpoints.deleteAbandoned();
+        assertThat(checkpoint).doesNotExist();
+    }
+
+    @Test
+    void purgeReportsNoSuccessWhileCheckpointOfAnEarlierProcessStays() throws IOException {
+        Path checkpoint = Files.createDirectory(directory.resolve(Database.CHECKPOINT_PREFIX + 1));
+        AtomicLong nanos = new AtomicLong();
+        Checkpoints checkpoints = new Checkpoints(directory, () -> nanos.addAndGet(1_000_000_000));
+        checkpoints.deleteAbandoned();
+
+        assertThatThrownBy(checkpoints::awaitRelease).hasMessageContaining(checkpoint + " may still hold erased");
     }
 
     /** The number in the name is a wall-clock time, which a clock step makes arbitrary. */

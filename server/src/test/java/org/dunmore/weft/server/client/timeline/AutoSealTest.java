@@ -324,6 +324,23 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
+    @ExpectedToFail("an honest server whose link delays the request and the ping is the same input")
+    void sealsAfterEightArrivalsWithoutAnAnswerOrAPong() {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal("small", 10, () -> {})).isEqualTo(80);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealsAServerThatWithholdsItsPongsAfterTenMinutes(boolean isBulk) {
+        creator.setMembership(room, bob, "ban");
+
+        assertThat(measureSecondsUntilSeal(isBulk ? PADDED_TEXT : "small", 10, () -> {}))
+                .isLessThanOrEqualTo(600);
+    }
+
+    @Test
     void sealsAServerThatIsConnectedOnlyWhileItDelivers() {
         creator.setMembership(room, bob, "ban");
 

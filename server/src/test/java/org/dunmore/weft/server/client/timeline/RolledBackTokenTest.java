@@ -111,6 +111,22 @@ class RolledBackTokenTest extends TwoServerRoom {
         return response.at("/rooms/leave").propertyNames();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endOfARemoteInviteIsSkippedOnlyIfItsRoomIsForgotten(boolean isForgotten) {
+        creator.setMembership(room, dave, "ban");
+        SyncClient client = restoreWithLostInvites(west.copyStore(), room);
+        west.endedInvites = List.of(new EndedInvite(0, room, true));
+        if (isForgotten) {
+            west.userData.forgottenRoomIds.add(room);
+        }
+        client.section = "none";
+
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo(isForgotten ? "none" : "leave");
+    }
+
     /** Returns a client whose token has a stored list of invites that {@code backup} lacks. The recovery stays unfinished. */
     private SyncClient restoreWithLostInvites(MemoryStore backup, RoomId roomId) {
         for (int index = 0; index < 3; index++) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.http.MatrixException;
@@ -15,6 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** User data under a test's control. An access token is the user's ID. */
 final class TestUserData implements UserDataSource {
+    final Set<RoomId> forgottenRoomIds = new HashSet<>();
     final Map<Integer, String> transactionIdsByPosition = new HashMap<>();
     final Set<String> revokedTokens = new HashSet<>();
 
@@ -86,7 +88,7 @@ final class TestUserData implements UserDataSource {
 
     @Override
     public boolean isForgotten(String userId, Room room) {
-        return false;
+        return forgottenRoomIds.contains(room.getId());
     }
 
     @Override
