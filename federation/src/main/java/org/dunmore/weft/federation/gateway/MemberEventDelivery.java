@@ -78,6 +78,7 @@ public final class MemberEventDelivery {
     private final Directory directory;
     private final Outbox outbox;
     private final InviteRenewal renewal;
+    private final CanceledInvites canceledInvites;
     private final Map<RoomId, RoomEntries> entriesByRoom = new HashMap<>();
 
     /** The servers whose last answer to an invite was {@link InviteStatus#INBOX_FULL}. */
@@ -88,6 +89,8 @@ public final class MemberEventDelivery {
         this.context = context;
         this.directory = directory;
         this.outbox = outbox;
+        canceledInvites = new CanceledInvites(
+                context, (room, position) -> getEntries(room).storeEntry(position));
         Map<List<Integer>, byte[]> stored = new LinkedHashMap<>();
         context.store().scanPrefix(Table.OUTBOX.createKey(), (key, value) -> {
             ByteReader reader = new ByteReader(key, 1, key.length);
@@ -217,6 +220,8 @@ public final class MemberEventDelivery {
             // The server that wrote an invite may have left the room, and then never learns of this event.
             streamEndedInvites(room, event, userId)
                     .forEach(invite -> getEntries(room).storeEntry(invite.getPosition()));
+        } else if (!userId.equals(event.getSender())) {
+            canceledInvites.addInvite(room, event, userId);
         }
         RoomEntries entries = entriesByRoom.get(room.getId());
         if (entries != null && entries.entriesByUser.containsKey(userId) && !userId.equals(event.getSender())) {
@@ -263,6 +268,9 @@ public final class MemberEventDelivery {
         /** The invites of users without an account, the least recently checked first. */
         final SequencedSet<Entry> unknownUserEntries = new LinkedHashSet<>();
 
+        /** The canceled invites of other servers that are joined, and so withdraw them themselves. */
+        final Set<Entry> delegatedEntries = new LinkedHashSet<>();
+
         @Nullable
         RoomState examinedState;
 
@@ -295,7 +303,8 @@ public final class MemberEventDelivery {
             entriesByPosition.remove(entry.position);
             requireNonNull(entriesByUser.get(entry.userId)).remove(entry);
             entriesByUser.remove(entry.userId, List.of());
-            Stream.of(removals, unexaminedEntries, unknownUserEntries).forEach(entries -> entries.remove(entry));
+            Stream.of(removals, unexaminedEntries, unknownUserEntries, delegatedEntries)
+                    .forEach(entries -> entries.remove(entry));
             if (entriesByPosition.isEmpty()) {
                 entriesByRoom.remove(room.getId());
             }
@@ -332,6 +341,9 @@ public final class MemberEventDelivery {
             removals.stream()
                     .filter(entry -> changedServerNames.contains(entry.serverName))
                     .forEach(unexaminedEntries::add);
+            delegatedEntries.stream()
+                    .filter(entry -> changedServerNames.contains(Identifiers.getServerName(entry.senderId)))
+                    .forEach(unexaminedEntries::add);
 
             RoomServers servers = room.getServers();
             Map<String, List<Integer>> removalPositions = new HashMap<>();
@@ -360,6 +372,7 @@ public final class MemberEventDelivery {
             Priority priority = room.getServers().isJoined(entry.serverName) ? Priority.NORMAL : Priority.URGENT;
             entry.current = member != null && member.getPosition() == entry.position && entry.isOwn();
             unknownUserEntries.remove(entry);
+            delegatedEntries.remove(entry);
             boolean isReplaced = member != null && member.hasReplaced(entry.position);
             if (entry.current && entry.mayBeWithdrawn) {
                 renewInvite(entry, requireNonNull(member));
@@ -370,6 +383,14 @@ public final class MemberEventDelivery {
                 if (!entry.isOwn() || (isReplaced && !isRemoval(requireNonNull(member)))) {
                     removeEntry(entry);
                 }
+            } else if (membership != Membership.INVITE
+                    && !entry.isOwn()
+                    && !entry.mayBeWithdrawn
+                    && !isReplaced
+                    && room.getServers().isJoined(Identifiers.getServerName(entry.senderId))) {
+                // That server could not renew the invite after a withdrawal that it does not know of.
+                entry.cancelDelivery();
+                delegatedEntries.add(entry);
             } else if (membership != Membership.INVITE) {
                 // A server that the directory lacks may have the invite too: from a bundle, or from before a restore.
                 entry.recordWithdrawal();
@@ -413,7 +434,7 @@ public final class MemberEventDelivery {
         WITHDRAW
     }
 
-    /** A member event about a remote user: one that this server wrote, or an invite that such an event ended or an erasure outdated. */
+    /** A member event about a remote user: one that this server wrote, or an invite that such an event ended or canceled, or that an erasure outdated. */
     private final class Entry {
         final RoomEntries owner;
         final int position;

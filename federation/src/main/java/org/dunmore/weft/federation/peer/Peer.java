@@ -49,6 +49,8 @@ public final class Peer {
     /** Whether the last {@code Hello} named features, but not that of ranked rooms. Every earlier release names one. */
     boolean earlierRelease;
 
+    boolean releaseKnown;
+
     int dialCount;
     int failureCount;
 
@@ -279,7 +281,8 @@ public final class Peer {
                 path.getRoundTripMillis(),
                 failureCount > 0 ? failedSinceWallMillis : -1,
                 throttled ? evidence : "",
-                earlierRelease);
+                earlierRelease,
+                releaseKnown);
     }
 
     long getCongestionMillis() {

@@ -269,6 +269,7 @@ public final class PeerManager {
     private static long handleHello(Connection connection, Hello hello) {
         connection.features = Set.copyOf(hello.features());
         connection.getPeer().reportedSiteName = hello.siteName();
+        connection.getPeer().releaseKnown = true;
         connection.getPeer().earlierRelease =
                 !hello.features().isEmpty() && !connection.hasFeature(Hello.RANKED_ROOMS_FEATURE);
         return hello.features().size();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableSinceMillis the wall-clock time of the first failed contact since the last success, or -1
  * @param throttleEvidence why the peer is throttled now; empty if it is not
  * @param earlierRelease whether the peer last named the features of a release without ranked rooms and contested redactions
+ * @param releaseKnown whether the peer has named its features since this server's start
  */
 public record PeerStatus(
         String name,
@@ -18,4 +19,5 @@ public record PeerStatus(
         int roundTripMillis,
         long unreachableSinceMillis,
         String throttleEvidence,
-        boolean earlierRelease) {}
+        boolean earlierRelease,
+        boolean releaseKnown) {}

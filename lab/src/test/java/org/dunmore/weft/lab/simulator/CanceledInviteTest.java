@@ -4,19 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The ranked replay cancels an invite that is concurrent with a removal of its target. */
+/** A merge cancels an invite from server 1 to server 2, after server 1 has left the room. */
 class CanceledInviteTest {
-    @Test
-    @ExpectedToFail("a removal's server withdraws only the invites that it replaced, and the inviter's server has left")
-    void inviteOfADepartedSenderIsWithdrawn() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inviteOfADepartedSenderIsWithdrawn(boolean bansInvitee) {
         Simulation simulation = new Simulation(1, 3).setRoomVersion(RoomVersion.WEFT_1);
         Fixture fixture = Fixture.createFixture(simulation, 2);
         fixture.splitNetwork(0);
-        fixture.setMembership(0, 2, "invite");
-        fixture.setMembership(0, 2, "leave");
+        if (bansInvitee) {
+            fixture.setMembership(0, 2, "ban");
+        } else {
+            fixture.setMembership(0, 2, "invite");
+            fixture.setMembership(0, 2, "leave");
+        }
         fixture.setMembership(1, 2, "invite");
         simulation.runFor(10_000);
         fixture.setMembership(1, 1, "leave");
@@ -24,7 +28,7 @@ class CanceledInviteTest {
         fixture.getNetwork().healNetwork();
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
-        assertThat(fixture.getMembership(0, 2)).isEqualTo(Membership.LEAVE);
+        assertThat(fixture.getMembership(0, 2)).isEqualTo(bansInvitee ? Membership.BAN : Membership.LEAVE);
         assertThat(fixture.getServer(2).getNode().getInvites(fixture.getUser(2).id()))
                 .as("invites after the merge")
                 .isEmpty();

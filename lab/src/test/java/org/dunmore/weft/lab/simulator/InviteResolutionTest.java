@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -126,26 +125,6 @@ class InviteResolutionTest {
         fixture.awaitEvent(2, fixture.setMembership(0, 2, "ban"));
 
         assertThat(listInviteIds()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail("a leave must cite the invite, and a server fetches at most 5,000 events to decline one")
-    void inviteToALargeRoomCanBeDeclined() {
-        simulation.disableEventChecks();
-        simulation.getNetwork().addLink(simulation.selectServers(0, 1), simulation.selectServers(2), 1_000_000, 50, 0);
-        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 20_000, 100));
-        EventId invite = fixture.setMembership(0, 2, "invite");
-
-        CompletableFuture<Void> fetch = fixture.getServer(2)
-                .getNode()
-                .prepareDecline(
-                        fixture.roomId(),
-                        fixture.getUser(2).id(),
-                        invite,
-                        List.of(fixture.getServer(0).getName()));
-
-        simulation.awaitResult(fetch);
-        assertThat(fixture.hasEvent(2, invite)).isTrue();
     }
 
     private EventId joinRoom() {

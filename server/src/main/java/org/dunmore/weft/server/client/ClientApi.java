@@ -61,7 +61,7 @@ public final class ClientApi {
         Aliases aliases = new Aliases(context, rooms, queries);
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
-        Memberships memberships = new Memberships(context, rooms, accounts, profiles);
+        Memberships memberships = new Memberships(context, rooms, accounts, profiles, queries);
         Transactions transactions = new Transactions(context);
         profiles.addRoutes(routes);
         aliases.addRoutes(routes);

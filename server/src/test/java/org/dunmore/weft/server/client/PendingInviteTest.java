@@ -10,7 +10,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.gateway.StrippedState;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Which invites and memberships a user keeps through a flood of invites, and through a deactivation. */
@@ -56,7 +55,6 @@ class PendingInviteTest {
     }
 
     @Test
-    @ExpectedToFail("entries are shared among servers, because a hostile server can invent any number of users")
     void invitesOfOneUserHideNoneOfAnotherUserOfTheSameServer() {
         for (int index = 0; index < 70; index++) {
             addRemoteInvite(index, "@flood:b.test");
@@ -65,6 +63,34 @@ class PendingInviteTest {
 
         assertThat(bo.get("/sync").assertOk().at("/rooms/invite").propertyNames())
                 .contains(roomId);
+    }
+
+    @Test
+    void invitesThatFillAClientsListHideNoLaterOneOfAnotherUser() {
+        for (int index = 0; index < 70; index++) {
+            addRemoteInvite(index, "@flood:b.test");
+        }
+        String token = bo.get("/sync").assertOk().get("next_batch").stringValue();
+
+        String roomId = addRemoteInvite(70, "@honest:b.test");
+
+        assertThat(bo.get("/sync?since=" + token).assertOk().at("/rooms/invite").propertyNames())
+                .containsExactly(roomId);
+    }
+
+    @Test
+    void invitesOfInventedSendersHideNoLaterOneOfAnotherServer() {
+        for (int index = 0; index < 200; index++) {
+            addRemoteInvite(index, "@flood" + index + ":b.test");
+        }
+        JsonNode flooded = bo.get("/sync").assertOk();
+        assertThat(flooded.at("/rooms/invite").propertyNames()).hasSize(72);
+
+        String roomId = addRemoteInvite(200, "@honest:c.test");
+
+        JsonNode response =
+                bo.get("/sync?since=" + flooded.get("next_batch").stringValue()).assertOk();
+        assertThat(response.at("/rooms/invite").propertyNames()).containsExactly(roomId);
     }
 
     @Test

@@ -37,8 +37,8 @@ class ReachabilityTest {
     }
 
     private Map<String, Long> sampleOutages(int roundTripMillis, long unreachableSinceMillis) {
-        server.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, false, roundTripMillis, unreachableSinceMillis, "", false));
+        server.gateway.peerStatuses = List.of(
+                new PeerStatus("b.test", null, false, roundTripMillis, unreachableSinceMillis, "", false, true));
         return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
                         server.api.getReachability().sampleServers()))
                 .join()

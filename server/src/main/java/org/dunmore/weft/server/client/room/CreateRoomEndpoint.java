@@ -3,8 +3,6 @@ package org.dunmore.weft.server.client.room;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.event.EventBody;
@@ -15,9 +13,9 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
-import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +44,20 @@ public final class CreateRoomEndpoint {
     }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addWriteRoute("POST", "/createRoom", (request, session) -> createRoom(routes, request, session));
+        routes.addAsyncWriteRoute("POST", "/createRoom", (request, session) -> {
+            JsonFields body = JsonFields.parseBody(request);
+            return memberships
+                    .inviteeServers
+                    .probeServers(RoomPlan.parseInvitees(body))
+                    .thenApply(_ -> {
+                        routes.requireValidToken(session.tokenHash());
+                        ClientErrors.requireStorage(context);
+                        return createRoom(routes, body, session);
+                    });
+        });
     }
 
-    private Response createRoom(SessionRouter routes, Request request, Session session) {
-        JsonFields body = JsonFields.parseBody(request);
+    private Response createRoom(SessionRouter routes, JsonFields body, Session session) {
         String transactionId = body.findString("org.dunmore.weft.transaction_id", Identifiers.MAX_BYTES);
         String createdRoomId = transactionId == null ? null : transactions.findCreatedRoomId(session, transactionId);
         if (createdRoomId != null) {
@@ -62,11 +69,18 @@ public final class CreateRoomEndpoint {
         if (alias != null && aliases.isTaken(alias)) {
             throw new MatrixException(400, "M_ROOM_IN_USE", "alias " + alias + " already exists");
         }
-        List<EventBody> events =
-                RoomPlan.planEvents(session.userId(), body, alias, this::selectDefaultVersion, memberships);
+        List<EventBody> events = RoomPlan.planEvents(
+                session.userId(),
+                body,
+                alias,
+                invitees ->
+                        memberships.inviteeServers.selectDefaultVersion(invitees, body.getBoolean("is_direct", false)),
+                memberships);
 
         boolean federated = StateChangeParser.isFederated(events.getFirst());
-        events.forEach(event -> validateEvent(event, alias, federated));
+        RoomVersion version = requireNonNull(RoomVersion.findVersion(
+                Contents.parseContent(events.getFirst()).path("room_version").stringValue()));
+        events.forEach(event -> validateEvent(event, alias, federated, version));
         routes.admitBulkEvents(session, events.size() - ORDINARY_EVENT_COUNT);
 
         // No peer can hold a chain of a new room, so there is no need for prepareSend.
@@ -87,21 +101,11 @@ public final class CreateRoomEndpoint {
                 JsonFields.createObject().put("room_id", room.getId().toString()));
     }
 
-    /** An invitee whose server runs an earlier release could not join a room of a later version. */
-    private RoomVersion selectDefaultVersion(List<String> invitees) {
-        Set<String> serverNames =
-                invitees.stream().map(Identifiers::getServerName).collect(Collectors.toSet());
-        boolean hasEarlierRelease = context.gateway().getPeerStatuses().stream()
-                .anyMatch(peer -> peer.earlierRelease() && serverNames.contains(peer.name()));
-        return hasEarlierRelease
-                ? RoomVersion.MATRIX_12
-                : context.config().client().defaultRoomVersion();
-    }
-
     /** Applies the checks of {@code PUT /state} that are not authorization rules. */
-    private void validateEvent(EventBody event, @Nullable String alias, boolean federated) {
+    private void validateEvent(EventBody event, @Nullable String alias, boolean federated, RoomVersion version) {
         if (event.type().equals(EventTypes.MEMBER)) {
-            memberships.validateInvite(requireNonNull(event.stateKey()), Contents.parseContent(event), federated);
+            memberships.validateInvite(
+                    requireNonNull(event.stateKey()), Contents.parseContent(event), federated, version);
         } else if (event.type().equals(Aliases.CANONICAL_ALIAS_TYPE)) {
             aliases.validateInitialAliases(new JsonFields(Contents.parseContent(event)), alias);
         }

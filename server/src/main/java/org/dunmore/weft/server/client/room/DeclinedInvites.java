@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -40,6 +41,7 @@ final class DeclinedInvites {
 
     private final ServerContext context;
     private final RoomAccess rooms;
+    private final DeclineQueries queries;
     private final JsonTable table;
     private final LinkedHashMap<Key, Decline> declines = new LinkedHashMap<>();
     private final Set<Key> runningKeys = new HashSet<>();
@@ -52,7 +54,8 @@ final class DeclinedInvites {
             @Nullable String source,
             @Nullable String reason) {}
 
-    DeclinedInvites(ServerContext context, RoomAccess rooms) {
+    DeclinedInvites(ServerContext context, RoomAccess rooms, DeclineQueries queries) {
+        this.queries = queries;
         this.context = context;
         this.rooms = rooms;
         table = new JsonTable(context.store(), Table.DECLINED_INVITES);
@@ -109,12 +112,37 @@ final class DeclinedInvites {
                         Stream.ofNullable(decline.source).toList())
                 .thenCompose(_ -> rooms.prepareRoom(key.roomId))
                 .thenAccept(room -> authorLeave(key, decline, room))
+                .exceptionallyCompose(failure -> requestWithdrawal(key, decline, failure))
                 .whenComplete((_, failure) -> {
                     runningKeys.remove(key);
                     if (decline.equals(declines.get(key))) {
                         finishAttempt(key, decline, failure == null ? null : failure.getCause());
                     }
                 });
+    }
+
+    /**
+     * Asks the inviter's server to end the invite after a refused fetch. The result fails with {@code fetchFailure}, or with
+     * {@code UNREACHABLE} if the request must be repeated.
+     */
+    private CompletableFuture<Void> requestWithdrawal(Key key, Decline decline, Throwable fetchFailure) {
+        if (decline.source == null
+                || !decline.equals(declines.get(key))
+                || !hasReason(fetchFailure, RemoteFailureException.Reason.FORBIDDEN)) {
+            return CompletableFuture.failedFuture(fetchFailure);
+        }
+        return queries.requestWithdrawal(decline.source, key.roomId, key.userId, decline.inviteId)
+                .exceptionally(failure -> hasReason(failure, RemoteFailureException.Reason.UNREACHABLE))
+                .thenCompose(isPending -> CompletableFuture.failedFuture(
+                        isPending
+                                ? new RemoteFailureException(
+                                        RemoteFailureException.Reason.UNREACHABLE,
+                                        decline.source + " has not confirmed the withdrawal")
+                                : fetchFailure));
+    }
+
+    private static boolean hasReason(Throwable failure, RemoteFailureException.Reason reason) {
+        return failure.getCause() instanceof RemoteFailureException remote && remote.getReason() == reason;
     }
 
     private void authorLeave(Key key, Decline decline, Room room) {

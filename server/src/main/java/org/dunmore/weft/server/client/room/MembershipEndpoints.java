@@ -87,12 +87,16 @@ public final class MembershipEndpoints {
             JsonFields body = JsonFields.parseBody(request);
             String target = JsonFields.requireUserId("user_id", body.getString("user_id"));
             String reason = body.findString("reason");
-            return rooms.prepareRoom(roomId).thenApply(_ -> {
-                Room room = rooms.getJoinedRoom(roomId, session.userId());
-                targetCheck.accept(target, room.getCurrentState().getMembership(target));
-                memberships.changeMembership(room, session.userId(), target, newMembership, reason);
-                return Response.EMPTY_OBJECT;
-            });
+            return memberships
+                    .inviteeServers
+                    .probeServers(newMembership == Membership.INVITE ? List.of(target) : List.of())
+                    .thenCompose(_ -> rooms.prepareRoom(roomId))
+                    .thenApply(_ -> {
+                        Room room = rooms.getJoinedRoom(roomId, session.userId());
+                        targetCheck.accept(target, room.getCurrentState().getMembership(target));
+                        memberships.changeMembership(room, session.userId(), target, newMembership, reason);
+                        return Response.EMPTY_OBJECT;
+                    });
         });
     }
 

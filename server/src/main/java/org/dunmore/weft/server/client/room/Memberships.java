@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -20,6 +21,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Changes of membership, and the rooms that users have forgotten. */
 public final class Memberships {
     final PendingJoins pendingJoins;
+    final InviteeServers inviteeServers;
 
     private final ServerContext context;
     private final RoomAccess rooms;
@@ -36,14 +39,16 @@ public final class Memberships {
     private final DeclinedInvites declinedInvites;
     private final DeferredLeaves deferredLeaves;
 
-    public Memberships(ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles) {
+    public Memberships(
+            ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles, RemoteQueries queries) {
         this.context = context;
         this.rooms = rooms;
         this.accounts = accounts;
         this.profiles = profiles;
         pendingJoins = new PendingJoins(context);
+        inviteeServers = new InviteeServers(context);
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
-        declinedInvites = new DeclinedInvites(context, rooms);
+        declinedInvites = new DeclinedInvites(context, rooms, new DeclineQueries(context, rooms, queries));
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
@@ -151,7 +156,11 @@ public final class Memberships {
     }
 
     StoredEvent authorMemberEvent(Room room, String sender, String target, ObjectNode content) {
-        validateInvite(target, content, room.getServers().isFederated());
+        validateInvite(
+                target,
+                content,
+                room.getServers().isFederated(),
+                room.getStateGraph().getRoomVersion());
         StoredEvent event;
         try {
             event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
@@ -191,8 +200,11 @@ public final class Memberships {
         return isPresent(membership) ? content.setAll(profiles.getLocalProfile(target)) : content;
     }
 
-    /** Refuses an invite that nobody can accept: its user does not exist, or is remote and the room is not {@code federated}. */
-    void validateInvite(String userId, ObjectNode content, boolean federated) {
+    /**
+     * Refuses an invite that nobody can accept: its user does not exist, or is remote and the room is not {@code federated}
+     * or has a {@code version} that the user's server lacks.
+     */
+    void validateInvite(String userId, ObjectNode content, boolean federated, RoomVersion version) {
         if (Membership.parse(content.path("membership").stringValue("")) != Membership.INVITE) {
             return;
         }
@@ -208,6 +220,7 @@ public final class Memberships {
         if (isLocal && !accounts.isActive(userId)) {
             throw MatrixException.createInvalidParameterError("user " + userId + " does not exist or is deactivated");
         }
+        inviteeServers.requireVersionSupport(userId, version);
     }
 
     static boolean isPresent(Membership membership) {

@@ -65,7 +65,7 @@ final class RoomPlan {
             Memberships memberships) {
         RoomPlan plan = new RoomPlan(creator, request);
         String preset = plan.parsePreset();
-        List<String> invitees = plan.parseInvitees();
+        List<String> invitees = parseInvitees(request);
         plan.addCreateEvent(versionSelector.apply(invitees), preset.equals(TRUSTED_PRESET) ? invitees : List.of());
         plan.addEvent(EventTypes.MEMBER, creator, memberships.createContent(creator, Membership.JOIN));
         plan.addPowerLevels(preset);
@@ -94,7 +94,7 @@ final class RoomPlan {
         return preset;
     }
 
-    private List<String> parseInvitees() {
+    static List<String> parseInvitees(JsonFields request) {
         if (!request.getObjects("invite_3pid").isEmpty()) {
             throw MatrixException.createInvalidParameterError("invite_3pid is not supported");
         }

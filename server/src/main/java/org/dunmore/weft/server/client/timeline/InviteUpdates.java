@@ -39,6 +39,12 @@ final class InviteUpdates {
     /** A server gets a reserved entry only while it has fewer invites than this. */
     private static final int MAX_RESERVED_PER_SERVER = 4;
 
+    /**
+     * Further entries for the first invite of a sender. They are counted before {@link #RESERVED_INVITES}, because a hostile
+     * server can invent senders.
+     */
+    private static final int SENDER_RESERVED_INVITES = 8;
+
     private final Map<RoomId, Integer> knownInvites;
     private final Map<RoomId, Invite> invites = new LinkedHashMap<>();
     private final Map<RoomId, Integer> pendingInvites = new LinkedHashMap<>();
@@ -90,15 +96,23 @@ final class InviteUpdates {
         return pendingInvites;
     }
 
-    /** Gives each free entry to the inviting server that has the fewest, so that one server cannot hide the others. */
+    /** Gives each free entry to the inviting server that has the fewest, and there to the sender who has the fewest. */
     private Set<RoomId> selectAddedRoomIds(int freeCount) {
         if (invites.isEmpty()) {
             return Set.of();
         }
         Map<String, Integer> countsByServer = new HashMap<>();
+        Map<String, Integer> countsBySender = new HashMap<>();
+        Map<RoomId, Integer> senderRanksByRoom = new HashMap<>();
         Map<RoomId, Integer> ranksByRoom = new LinkedHashMap<>();
+        Comparator<Map.Entry<RoomId, Invite>> knownFirst =
+                Comparator.comparing(entry -> !knownInvites.containsKey(entry.getKey()));
         invites.entrySet().stream()
-                .sorted(Comparator.comparing(entry -> !knownInvites.containsKey(entry.getKey())))
+                .sorted(knownFirst)
+                .forEachOrdered(entry -> senderRanksByRoom.put(
+                        entry.getKey(), countsBySender.merge(entry.getValue().senderId, 1, Integer::sum)));
+        invites.entrySet().stream()
+                .sorted(knownFirst.thenComparing(entry -> requireNonNull(senderRanksByRoom.get(entry.getKey()))))
                 .forEachOrdered(entry -> ranksByRoom.put(
                         entry.getKey(),
                         countsByServer.merge(Identifiers.getServerName(entry.getValue().senderId), 1, Integer::sum)));
@@ -107,7 +121,10 @@ final class InviteUpdates {
                 .filter(entry -> !knownInvites.containsKey(entry.getKey()))
                 .sorted(Map.Entry.comparingByValue())
                 .forEachOrdered(entry -> {
-                    int reservedCount = entry.getValue() <= MAX_RESERVED_PER_SERVER ? RESERVED_INVITES : 0;
+                    boolean isFirstOfSender = requireNonNull(senderRanksByRoom.get(entry.getKey())) == 1;
+                    int reservedCount = entry.getValue() <= MAX_RESERVED_PER_SERVER
+                            ? SENDER_RESERVED_INVITES + RESERVED_INVITES
+                            : isFirstOfSender ? SENDER_RESERVED_INVITES : 0;
                     if (addedRoomIds.size() < freeCount + reservedCount) {
                         addedRoomIds.add(entry.getKey());
                     }

@@ -1,0 +1,77 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.MatrixException;
+
+/** Which room versions the servers of invitees support. A server of an earlier release supports only version 12. */
+final class InviteeServers {
+    private static final long PROBE_TIMEOUT_MILLIS = 2000;
+    private static final int MAX_PROBES_PER_REQUEST = 32;
+
+    private final ServerContext context;
+
+    InviteeServers(ServerContext context) {
+        this.context = context;
+    }
+
+    /** Connects to the servers of {@code userIds} whose release is unknown or may have changed. It never fails. */
+    CompletableFuture<Void> probeServers(Collection<String> userIds) {
+        // Any query serves, because a peer's Hello precedes its response.
+        CompletableFuture<Void> probes = CompletableFuture.allOf(streamPeers(userIds)
+                        .filter(peer -> peer.unreachableSinceMillis() < 0
+                                && (!peer.releaseKnown() || (peer.earlierRelease() && !peer.connected())))
+                        .limit(MAX_PROBES_PER_REQUEST)
+                        .map(peer -> context.gateway().sendQuery(peer.name(), new byte[0]))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null);
+        if (probes.isDone()) {
+            return probes;
+        }
+        // A response arrives in a task of the protocol, in which the caller must not append events.
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        var _ = probes.thenRunAsync(() -> result.complete(null), context.eventLoop());
+        var _ = context.eventLoop().schedule(() -> result.complete(null), PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        return result;
+    }
+
+    /** A direct chat is of no use without its invitee, so it gets version 12 also if that user's release is unknown. */
+    RoomVersion selectDefaultVersion(List<String> invitees, boolean isDirect) {
+        boolean needsVersion12 = streamPeers(invitees)
+                .anyMatch(peer -> peer.earlierRelease() || (isDirect && invitees.size() == 1 && !peer.releaseKnown()));
+        return needsVersion12
+                ? RoomVersion.MATRIX_12
+                : context.config().client().defaultRoomVersion();
+    }
+
+    /** Refuses an invite of {@code userId} that the user could neither accept nor decline. */
+    void requireVersionSupport(String userId, RoomVersion version) {
+        if (version != RoomVersion.MATRIX_12
+                && streamPeers(List.of(userId)).anyMatch(peer -> peer.earlierRelease() && peer.connected())) {
+            throw new MatrixException(
+                    400,
+                    "M_UNSUPPORTED_ROOM_VERSION",
+                    "the server of " + userId + " does not support the room version " + version.getIdentifier()
+                            + " until its upgrade; invite the user when you create a room, or use room_version 12");
+        }
+    }
+
+    private Stream<PeerStatus> streamPeers(Collection<String> userIds) {
+        Set<String> serverNames = userIds.stream()
+                .map(Identifiers::getServerName)
+                .filter(name -> !name.equals(context.serverName()))
+                .collect(Collectors.toSet());
+        return serverNames.isEmpty()
+                ? Stream.empty()
+                : context.gateway().getPeerStatuses().stream().filter(peer -> serverNames.contains(peer.name()));
+    }
+}

@@ -1,0 +1,76 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Invites of a user whose server is in the directory, but has not connected. */
+class InviteeReleaseTest {
+    private static final String INVITEE_ID = "@bo:b.test";
+
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final User amal = server.registerUser("amal");
+
+    @BeforeEach
+    void addUnconnectedPeer() {
+        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, -1, -1, "", false, false));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, 12", "true, false, 12", "false, true, org.dunmore.weft.1"})
+    void newRoomHasAVersionThatTheServerSupports(boolean isEarlierRelease, boolean isDirect, String expectedVersion) {
+        makePeerReachable(isEarlierRelease);
+
+        assertVersionOfNewRoom(isDirect, expectedVersion);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 12", "false, org.dunmore.weft.1"})
+    void onlyADirectChatWithAnUnreachableServerGetsVersion12(boolean isDirect, String expectedVersion) {
+        assertVersionOfNewRoom(isDirect, expectedVersion);
+    }
+
+    @Test
+    void inviteToAnUnsupportedVersionIsRefused() {
+        makePeerReachable(true);
+
+        amal.changeMembership(amal.createRoom("{}"), "invite", INVITEE_ID)
+                .assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
+        amal.post("/createRoom", "{'room_version':'org.dunmore.weft.1','invite':['%s']}".formatted(INVITEE_ID))
+                .assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
+        amal.changeMembership(amal.createRoom("{'room_version':'12'}"), "invite", INVITEE_ID)
+                .assertOk();
+    }
+
+    @Test
+    void upgradeIsDetectedBeforeTheChoiceOfAVersion() {
+        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, 1, -1, "", true, true));
+        makePeerReachable(false);
+
+        assertVersionOfNewRoom(true, "org.dunmore.weft.1");
+    }
+
+    private void assertVersionOfNewRoom(boolean isDirect, String expectedVersion) {
+        String roomId = amal.createRoom("{'is_direct':%s,'invite':['%s']}".formatted(isDirect, INVITEE_ID));
+
+        assertThat(server.getStateContent(roomId, "m.room.create", ""))
+                .isEqualTo("{'room_version':'" + expectedVersion + "'}");
+    }
+
+    /** The first query connects the peer, which then names its features. */
+    private void makePeerReachable(boolean isEarlierRelease) {
+        FakeGateway peer = new FakeGateway();
+        peer.queryHandler = (_, _) -> {
+            server.gateway.peerStatuses =
+                    List.of(new PeerStatus("b.test", null, true, 1, -1, "", isEarlierRelease, true));
+            return new byte[0];
+        };
+        server.gateway.reachablePeers.put("b.test", peer);
+    }
+}
