@@ -1,7 +1,12 @@
-# A canceled invite stays listed if its sender's server has left (open)
+# A canceled invite stayed listed if its sender's server had left
 
-Found by the tester of the ranked replay; version 12 does not have it. One side invites a user and withdraws that. On the other a member invites the same user, and leaves. The invitee keeps an invite whose join gets 403.
+Found by the tester of the ranked replay; version 12 did not have it. One side invites a user and withdraws that. On the other a member invites the same user, and leaves. The invitee kept an invite whose join got 403.
 
-**Cause.** The replay cancels an invite that is concurrent with a removal of its target. The departed inviter's server never sees that, and the removal's server withdraws only the invites that it replaced. No fix was tried.
+**Cause.** The replay cancels an invite that is concurrent with a removal of its target. The departed inviter's server never sees that, and the removal's server withdrew only the invites that it replaced.
 
-**Test.** `CanceledInviteTest.inviteOfADepartedSenderIsWithdrawn`, expected to fail.
+**Fix.** A server that imports an invite which has already lost keeps an outbox entry for it, if it wrote the current member event of either user or the power levels (`CanceledInvites`).
+It withdraws the invite once the inviter's server has left. An earlier withdrawal would be unknown to that server, which could then not renew the invite if a later merge restores it.
+
+**Test.** `CanceledInviteTest.inviteOfADepartedSenderIsWithdrawn`.
+
+**Cost.** A look-up in the current state for each imported invite, and one outbox entry for each canceled one.

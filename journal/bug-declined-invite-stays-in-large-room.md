@@ -1,11 +1,14 @@
-# A declined invite to a large room stays `invite` (open)
+# A declined invite to a large room stayed `invite`
 
-Found by the tester of leads. After a decline of an invite to a room of 20,000 messages, the members still see the user as invited.
+Found by the tester of leads. After a decline of an invite to a room of 20,000 messages, the members still saw the user as invited.
 
 **Cause.** The leave must cite the invite, and a server stores an event only with its whole past. It fetches at most 5,000 events for a decline.
 
-**Considered, and not built.** Without the limit, any server could make another download and store a history of any size by an invite that the user refuses, which breaks P7.
-A message that asks the inviter's server for a kick works only if the inviter may kick, and would record a revocation that nobody ordered.
-A fix needs an event that a server can sign without holding its past, which is a new event format.
+**Fix.** After a refused fetch, the invitee's server sends the query `decline`, and the inviter's server withdraws exactly that invite in the inviter's name. The query is repeated through splits and restarts.
 
-**Test.** `InviteResolutionTest.inviteToALargeRoomCanBeDeclined`, expected to fail.
+**Open** if the inviter may not kick, has left, or is on a server of an earlier release. Without the limit, any server could make another store a history of any size by an invite that the user refuses, which breaks P7.
+A kick in an unrelated moderator's name would misattribute it. A full fix needs an event that a server can sign without holding its past, which is a new event format.
+
+**Test.** `LargeRoomDeclineTest`, whose `inviteOfAUserWhoMayNotKickCanBeDeclined` is expected to fail.
+
+**Cost.** One query type. The members see a withdrawal with a fixed reason, not the invitee's leave. Like any kick, it cancels a concurrent invite or join of that user.

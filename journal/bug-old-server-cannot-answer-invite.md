@@ -1,7 +1,17 @@
-# A server of the previous release cannot answer an invite to a new room (open)
+# A server of the previous release could not answer an invite to a new room
 
-Found by the tester of the ranked replay. The first direct chat between two servers that have not connected gets the new room version. The join gets 403 until the upgrade, and a decline is lost for good.
+Found by the tester of the ranked replay. The first direct chat between two servers that had not connected got the new room version. The join got 403 until the upgrade, and a decline was lost for good.
 
-**Cause.** The creating server knows a peer's release only from a `Hello` since its start, and a decline needs the room's history. No fix was tried; a dial before the choice, or the release in the descriptor, would cover most cases.
+**Cause.** The creating server knew a peer's release only from a `Hello` since its start, and a decline needs the room's history.
 
-**Test.** `RoomVersionTest.earlierReleaseCanDeclineAnInviteToARankedRoom`, expected to fail.
+**Fix.** `/createRoom` and `/invite` first connect to an invitee's server whose release is unknown (`InviteeServers`). A new room then gets version 12, and an invite to a ranked room is refused with the cause.
+A direct chat whose invitee's server is unreachable gets version 12 too.
+
+**Rejected.** The previous release refuses a descriptor with a further field, so the directory cannot carry the release.
+
+**Open.** An invite to a ranked room that is written while the earlier server is unreachable cannot be declined before its upgrade: that release drops a decline at any refusal.
+The inviter sees `outdated_server`.
+
+**Tests.** `InviteeReleaseTest`. `RoomVersionTest.earlierReleaseCanDeclineAnInviteToARankedRoom` is expected to fail.
+
+**Cost.** A first invite to a server waits for a handshake, at most 2 s. A direct chat that starts in a split before any contact has version 12, also between upgraded servers.

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.config.ServerConfig.Registration;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrationTest {
@@ -214,13 +218,55 @@ class RegistrationTest {
                 .assertOk();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returnedJoinOfAnAccountThatPrecedesTheFirstContactLocksNothing(boolean isWrittenOnOtherData) {
+        User user = registerBeforeFirstContact(server, "doctor");
+        MemoryStore backup = ApiFixture.copyStore(server.store, new MemoryStore());
+        ApiFixture writer = isWrittenOnOtherData ? new ApiFixture("a.test") : server;
+        writer.nowMillis += 1000;
+        String roomId = (isWrittenOnOtherData ? writer.registerUser("doctor") : user).createRoom("{}");
+        if (isWrittenOnOtherData) {
+            Accounts.clearEventMarking(backup);
+        }
+        ApiFixture restored = new ApiFixture(server, backup);
+
+        restored.pullFrom(writer, roomId);
+
+        restored.new User(user.id, user.accessToken)
+                .get("/rooms/" + roomId + "/state")
+                .assertOk();
+    }
+
     @Test
-    @ExpectedToFail("after a restart that knows a peer, only timestamps order a registration and a returned join")
     void accountOfAWipedServerWithASlowClockIsLockedAfterARestart() {
+        assertAccountIsLockedDespiteASlowClock(true);
+    }
+
+    @Test
+    @ExpectedToFail("a wiped server without seeds looks like a new one, so only timestamps order a returned join")
+    void accountOfAWipedServerWithoutSeedsAndWithASlowClockIsLockedAfterARestart() {
+        assertAccountIsLockedDespiteASlowClock(false);
+    }
+
+    /** Registers while the server has seeds and has reached none. */
+    private static User registerBeforeFirstContact(ApiFixture fixture, String name) {
+        fixture.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId roomId) {
+                return true;
+            }
+        };
+        User user = fixture.registerUser(name);
+        fixture.gateway.recovery = new FinishedRecovery();
+        return user;
+    }
+
+    private void assertAccountIsLockedDespiteASlowClock(boolean hasSeeds) {
         String roomId = server.registerUser("doctor").createRoom("{}");
         ApiFixture wiped = new ApiFixture("a.test");
         wiped.nowMillis -= 86_400_000;
-        User stranger = wiped.registerUser("doctor");
+        User stranger = hasSeeds ? registerBeforeFirstContact(wiped, "doctor") : wiped.registerUser("doctor");
         wiped.restartServer();
 
         wiped.pullFrom(server, roomId);
