@@ -56,6 +56,8 @@ final class TransactionBackup {
     /** Tags have no receipt. One counts as delivered if its holder is heard this long after it was sent. */
     private static final long DELIVERY_MILLIS = 10_000;
 
+    private static final long PRUNE_INTERVAL_MILLIS = 60_000;
+
     private record Tag(Room room, long maskedKey, long maskedEvent) {}
 
     private record SentTag(Tag tag, long sentMillis) {}
@@ -64,6 +66,7 @@ final class TransactionBackup {
     private final TagArchive archive;
     private final Alarm retryAlarm;
     private final Alarm backlogAlarm;
+    private final Alarm pruneAlarm;
     private final byte[] secret;
     private final TokenBucket budget = new TokenBucket(TAGS_PER_SECOND, BURST_TAG_COUNT);
     private final ArrayDeque<Tag> waitingTags = new ArrayDeque<>();
@@ -79,10 +82,10 @@ final class TransactionBackup {
     /** The tags of each connection that may not have arrived, at most {@link #MAX_BACKLOG_TAGS}. */
     private final Map<Connection, ArrayDeque<SentTag>> sentTags = new LinkedHashMap<>();
 
-    /** The row of each queued tag that found no holder, so that it outlasts a restart. */
+    /** The row of each tag that is not known to be delivered, so that it outlasts a restart. */
     private final Map<Tag, Long> rowNumbers = new HashMap<>();
 
-    /** The rows of dropped tags. They are deleted with the next send, so that they need no sync of their own. */
+    /** The rows of delivered and dropped tags. Most are deleted with the next send, and so need no write of their own. */
     private final List<Long> obsoleteRowNumbers = new ArrayList<>();
 
     private long nextRowNumber;
@@ -94,6 +97,7 @@ final class TransactionBackup {
         archive = new TagArchive(context.store());
         retryAlarm = new Alarm(context.scheduler(), this::sendWaitingTags);
         backlogAlarm = new Alarm(context.scheduler(), this::sendBacklogTags);
+        pruneAlarm = new Alarm(context.scheduler(), this::pruneRows);
         context.rooms().addTypeListener(EventTypes.MEMBER, (room, _) -> requeueUnsharedTags(room));
         // Ed25519 is deterministic, so the secret survives with the key file.
         secret = Sha256.hash(context.identity().signingKey().sign("weft transaction tag secret".getBytes(UTF_8)));
@@ -109,13 +113,10 @@ final class TransactionBackup {
         ByteBuffer hash = hashWithSecret(transaction);
         long maskedEvent = abbreviateEvent(event) ^ hash.getLong(Long.BYTES);
         waitingTags.add(new Tag(room, hash.getLong(0) ^ getKeyMask(maskedEvent), maskedEvent));
-        if (selectHolders(room).isEmpty()) {
-            // In the event's batch, so that no crash separates them.
-            storeUnsentTag(waitingTags.getLast());
-        }
+        // In the event's batch, so that no crash separates them.
+        storeUnsentTag(waitingTags.getLast());
         moveExcessToBacklog(waitingTags, BURST_TAG_COUNT);
-        obsoleteRowNumbers.forEach(rowNumber -> context.store().delete(createRowKey(rowNumber)));
-        obsoleteRowNumbers.clear();
+        deleteObsoleteRows();
         if (!sendScheduled) {
             sendScheduled = true;
             context.scheduler().runAfterSync(() -> {
@@ -202,11 +203,7 @@ final class TransactionBackup {
                 if (!holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty()) {
                     return tags.add(tag);
                 }
-                if (tag.room.getServers().getJoinedServers().size() <= 1) {
-                    return unsharedTags.add(tag);
-                }
-                storeUnsentTag(tag);
-                return false;
+                return tag.room.getServers().getJoinedServers().size() <= 1 && unsharedTags.add(tag);
             });
             sendTags(tags, holders);
         }
@@ -244,21 +241,42 @@ final class TransactionBackup {
         long now = context.scheduler().getNow();
         Map<Connection, ByteWriter> batches = new LinkedHashMap<>();
         for (Tag tag : tags) {
-            deleteUnsentTag(tag);
             for (Connection target : requireNonNull(holders.get(tag.room))) {
                 batches.computeIfAbsent(target, _ -> new ByteWriter(TransactionTags.TAG_BYTES))
                         .writeLong(tag.maskedKey)
                         .writeLong(tag.maskedEvent);
                 ArrayDeque<SentTag> sent = sentTags.computeIfAbsent(target, _ -> new ArrayDeque<>());
-                while (sent.size() >= MAX_BACKLOG_TAGS || (!sent.isEmpty() && isDelivered(sent.getFirst(), target))) {
-                    sent.remove();
-                }
+                releaseSentTags(target, sent);
+                pruneAlarm.wakeAfter(PRUNE_INTERVAL_MILLIS);
                 sent.add(new SentTag(tag, now));
             }
         }
         budget.spendTokens(now, tags.size());
         batches.forEach(
                 (target, batch) -> target.sendMessage(new TransactionTags(TagAction.STORE, batch.toByteArray())));
+    }
+
+    /** Removes the delivered tags from {@code sent}, and the oldest if it is full. */
+    private void releaseSentTags(Connection connection, ArrayDeque<SentTag> sent) {
+        while (sent.size() >= MAX_BACKLOG_TAGS || (!sent.isEmpty() && isDelivered(sent.getFirst(), connection))) {
+            releaseRow(sent.remove().tag);
+        }
+    }
+
+    /** Deletes the rows of the last tags before an idle period, which each start would otherwise send again. */
+    private void pruneRows() {
+        sentTags.forEach((connection, sent) -> {
+            releaseSentTags(connection, sent);
+            if (connection.isOpen() && !sent.isEmpty()) {
+                pruneAlarm.wakeAfter(PRUNE_INTERVAL_MILLIS);
+            }
+        });
+        deleteObsoleteRows();
+    }
+
+    private void deleteObsoleteRows() {
+        obsoleteRowNumbers.forEach(rowNumber -> context.store().delete(createRowKey(rowNumber)));
+        obsoleteRowNumbers.clear();
     }
 
     private static boolean isDelivered(SentTag sent, Connection connection) {
@@ -279,10 +297,7 @@ final class TransactionBackup {
     private void moveExcessToBacklog(ArrayDeque<Tag> tags, int maxCount) {
         while (tags.size() > maxCount) {
             if (backlogTags.size() == MAX_BACKLOG_TAGS) {
-                Long rowNumber = rowNumbers.remove(backlogTags.remove());
-                if (rowNumber != null) {
-                    obsoleteRowNumbers.add(rowNumber);
-                }
+                releaseRow(backlogTags.remove());
             }
             backlogTags.add(tags.remove());
             scheduleBacklog();
@@ -320,10 +335,10 @@ final class TransactionBackup {
         }
     }
 
-    private void deleteUnsentTag(Tag tag) {
+    private void releaseRow(Tag tag) {
         Long rowNumber = rowNumbers.remove(tag);
         if (rowNumber != null) {
-            context.store().delete(createRowKey(rowNumber));
+            obsoleteRowNumbers.add(rowNumber);
         }
     }
 
@@ -344,12 +359,13 @@ final class TransactionBackup {
             if (connection.isOpen()) {
                 return false;
             }
-            entry.getValue().reversed().stream()
-                    .takeWhile(sent -> !isDelivered(sent, connection))
-                    .forEach(sent -> {
-                        waitingTags.addFirst(sent.tag);
-                        storeUnsentTag(sent.tag);
-                    });
+            for (SentTag sent : entry.getValue().reversed()) {
+                if (isDelivered(sent, connection)) {
+                    releaseRow(sent.tag);
+                } else {
+                    waitingTags.addFirst(sent.tag);
+                }
+            }
             moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
             return true;
         });

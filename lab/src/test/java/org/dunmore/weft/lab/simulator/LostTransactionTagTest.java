@@ -9,11 +9,12 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry creates a second event if its server has recovered the first event without its tag. */
 class LostTransactionTagTest {
@@ -57,7 +58,6 @@ class LostTransactionTagTest {
     }
 
     @Test
-    @ExpectedToFail("a tag is not stored while a connection to a holder is open, even if that link is cut")
     void tagOfASendBetweenACutAndACrashSurvives() {
         assertLastTagSurvivesACrash(0);
     }
@@ -74,6 +74,39 @@ class LostTransactionTagTest {
         fixture.simulation().awaitResult(fixture.getUser(0).joinRoom(fixture.roomId(), server));
 
         assertTagReturnsAfterRestore(snapshot);
+    }
+
+    /** The other tags use up the burst of the rate limit. */
+    @Test
+    void tagThatWaitsForTheRateLimitSurvivesARestart() {
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        Room room = fixture.getRoom(1);
+        StoredEvent event = room.getEvent(room.findPosition(fixture.sendMessage(1)));
+        for (int count = 0; count < 2; count++) {
+            int startIndex = 1 + 3000 * count;
+            server.getProcess()
+                    .runTask(() -> IntStream.range(startIndex, startIndex + 3000)
+                            .forEach(index -> server.getNode()
+                                    .getRecovery()
+                                    .recordTransaction(room, createTransaction(index), event)));
+            fixture.simulation().runFor(100);
+        }
+        sendTransaction(0);
+        fixture.simulation().runFor(500);
+        fixture.restartServer(1, _ -> {});
+
+        assertTagReturnsAfterRestore(snapshot);
+    }
+
+    @Test
+    void deliveredTagsLeaveTheStore() {
+        IntStream.range(0, 200).forEach(this::sendTransaction);
+        fixture.simulation().runFor(180_000);
+
+        assertThat(server.getProcess()
+                        .disk
+                        .listKeys(Table.UNSENT_TAGS.createKey(), Table.UNSENT_TAGS.createKey(-1), Integer.MAX_VALUE))
+                .isEmpty();
     }
 
     /** The crash follows the sync of the event's batch, and loses all later writes. */
