@@ -13,6 +13,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.gateway.InviteWithdrawals;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -39,6 +40,9 @@ public final class BundleExport {
 
     /** The rooms that the recipient has left, if it has ever reported a loss. It may not read their later erasure events. */
     private final ArrayDeque<RoomId> proofRoomIds = new ArrayDeque<>();
+
+    /** The rooms in which the recipient may need notices. */
+    private final ArrayDeque<Room> noticeRooms = new ArrayDeque<>();
 
     /** The invites that the bundle carries or withdraws. */
     private final Set<EventId> inviteIds = new HashSet<>();
@@ -136,6 +140,8 @@ public final class BundleExport {
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
         } else if (!proofRoomIds.isEmpty()) {
             addProofPage();
+        } else if (!noticeRooms.isEmpty()) {
+            addNotices();
         } else {
             ended = true;
             // The requests follow the rooms, because the answer depends on the recipient's removal.
@@ -159,7 +165,23 @@ public final class BundleExport {
         }
     }
 
+    private void addNotices() {
+        proofCursor = bundles.eraser
+                .get()
+                .readNotices(
+                        noticeRooms.element(),
+                        serverName,
+                        proofCursor,
+                        notice -> records.add(BundleRecord.fromMessage(notice)));
+        if (proofCursor == 0) {
+            noticeRooms.remove();
+        }
+    }
+
     private void examineRoom(RoomReplica replica) {
+        if (!replica.isMember(serverName)) {
+            noticeRooms.add(replica.getRoom());
+        }
         if (recipientHadLoss && !replica.isMember(serverName)) {
             proofRoomIds.add(replica.getRoom().getId());
         }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -140,13 +141,8 @@ public final class Eraser {
     public long handleNotice(Connection connection, ErasureReceipt notice) {
         Room room = context.rooms().findRoom(notice.roomId());
         int position = room == null ? -1 : room.findPosition(notice.eventId());
-        if (room != null && position >= 0 && room.getEvent(position).getErasureProof() == null) {
-            if (!storageAvailable.getAsBoolean()) {
-                return NOTICE_COST;
-            }
-            if (proofRecovery.applyProof(room, notice.eventId(), requireNonNull(notice.proof()))) {
-                notices.recordReceived(room, position);
-            }
+        if (!applyNotice(notice)) {
+            return NOTICE_COST;
         }
         // A missing target can still arrive with this server's removal, from a member that lacks the proof.
         boolean isSettled = room == null
@@ -159,8 +155,32 @@ public final class Eraser {
         return NOTICE_COST;
     }
 
-    /** Answers {@code request}, and returns the cost. */
+    /** Erases the target of {@code notice} if it is stored and the proof is valid. Returns false if a full disk prevents that. */
+    private boolean applyNotice(ErasureReceipt notice) {
+        Room room = context.rooms().findRoom(notice.roomId());
+        int position = room == null ? -1 : room.findPosition(notice.eventId());
+        if (room != null && position >= 0 && room.getEvent(position).getErasureProof() == null) {
+            if (!storageAvailable.getAsBoolean()) {
+                return false;
+            }
+            if (proofRecovery.applyProof(room, notice.eventId(), requireNonNull(notice.proof()))) {
+                notices.recordReceived(room, position);
+            }
+        }
+        return true;
+    }
+
+    /** Passes {@code consumer} some notices for {@code serverName}. Returns the next {@code cursor}, or 0 at the end. */
+    public int readNotices(Room room, String serverName, int cursor, Consumer<ErasureReceipt> consumer) {
+        return notices.readNotices(room, serverName, cursor, consumer);
+    }
+
+    /** Answers {@code request}, and returns the cost. Its sender has lost data, which may include the effect of notices. */
     public long handleListRequest(Connection connection, ProofListRequest request) {
+        Room room = context.rooms().findRoom(request.roomId());
+        if (room != null && request.cursor() == 0) {
+            notices.repeatNotices(room, connection.getPeer().getName());
+        }
         return proofRecovery.handleRequest(connection, request);
     }
 
@@ -179,9 +199,13 @@ public final class Eraser {
         return requests.listRequests(originName);
     }
 
-    /** Applies an answer that came without a connection. It has no effect unless its request is pending. */
-    public void applyReceipt(String originName, ErasureReceipt receipt) {
-        requests.applyReceipt(originName, receipt);
+    /** Applies a notice or an answer that came without a connection. An answer has no effect unless its request is pending. */
+    public void applyReceipt(String writerName, ErasureReceipt receipt) {
+        if (!receipt.settled() && receipt.proof() != null) {
+            applyNotice(receipt);
+        } else {
+            requests.applyReceipt(writerName, receipt);
+        }
     }
 
     /** Queues the redactions that a release without erasure stored. A crash repeats the scan. */

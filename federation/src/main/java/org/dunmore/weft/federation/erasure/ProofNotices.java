@@ -1,18 +1,19 @@
 package org.dunmore.weft.federation.erasure;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.ErasureEvents;
-import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
@@ -42,6 +43,11 @@ final class ProofNotices {
     /** The key ends with the position of an event that a received notice has erased. */
     private static final int RECEIVED_ROW = 3;
 
+    /** The value is the position below which the room's log, which an earlier release stored, is not yet indexed. */
+    private static final int UNINDEXED_ROW = 4;
+
+    private static final int MAX_ROWS_PER_SLICE = 4096;
+
     /** Bounds the rate at which a room's servers are listed. */
     private static final long UPDATE_DELAY_MILLIS = 5000;
 
@@ -60,7 +66,7 @@ final class ProofNotices {
     private final Map<Room, Integer> updatedFrontiers = new HashMap<>();
 
     private final Set<Room> changedRooms = new LinkedHashSet<>();
-    private final Set<Recipient> activeRecipients = new HashSet<>();
+    private final Map<Recipient, NoticeSender> senders = new HashMap<>();
 
     ProofNotices(
             NodeContext context,
@@ -77,10 +83,16 @@ final class ProofNotices {
     }
 
     void startSending() {
+        byte[] markerKey = Table.PROOF_NOTICES.createKey();
+        if (context.store().get(markerKey) == null) {
+            context.rooms().getRooms().forEach(room -> storeUnindexedLength(room, room.getLength()));
+            context.store().put(markerKey, new byte[0]);
+        }
         for (Room room : context.rooms().getRooms()) {
-            if (!listEventPositions(room, 0, 1).isEmpty()) {
-                updatedFrontiers.put(room, -1);
-                scheduleUpdate(room);
+            if (readUnindexedLength(room) > 0) {
+                jobs.addJob(() -> indexSlice(room));
+            } else {
+                startRoom(room);
             }
         }
         context.rooms().addTypeListener(EventTypes.ERASURE, (room, event) -> {
@@ -97,6 +109,37 @@ final class ProofNotices {
         });
     }
 
+    /** Starts the notices for {@code serverName} again from the first, because it has lost data. */
+    void repeatNotices(Room room, String serverName) {
+        Recipient recipient = new Recipient(room, serverName);
+        if (updatedFrontiers.containsKey(room) && isDeparted(recipient)) {
+            Stream.of(CURSOR_ROW, OWN_CURSOR_ROW)
+                    .map(rowType -> createCursorKey(recipient, rowType))
+                    .filter(key -> context.store().get(key) != null)
+                    .forEach(context.store()::delete);
+            NoticeSender sender = senders.get(recipient);
+            if (sender != null) {
+                sender.cursorKey = new byte[0];
+            }
+            scheduleUpdate(room);
+        }
+    }
+
+    /**
+     * Passes {@code consumer} the notices for {@code serverName} of a few erasure events from {@code startPosition} on,
+     * answered or not. Returns the position at which to continue, or 0 at the end.
+     */
+    int readNotices(Room room, String serverName, int startPosition, Consumer<ErasureReceipt> consumer) {
+        List<Integer> positions = listEventPositions(room, startPosition, MAX_EVENTS_PER_SLICE);
+        int removalPosition = positions.isEmpty() ? -1 : findRemovalPosition(new Recipient(room, serverName));
+        if (removalPosition < 0) {
+            return 0;
+        }
+        positions.forEach(position ->
+                listNotices(room, room.getEvent(position), removalPosition).forEach(consumer));
+        return positions.getLast() + 1;
+    }
+
     void recordReceived(Room room, int position) {
         context.store().put(createKey(room, RECEIVED_ROW, position), new byte[0]);
     }
@@ -111,6 +154,47 @@ final class ProofNotices {
                 && context.store().get(createKey(room, RECEIVED_ROW, position)) != null;
     }
 
+    private void startRoom(Room room) {
+        if (!listEventPositions(room, 0, 1).isEmpty()) {
+            updatedFrontiers.put(room, -1);
+            scheduleUpdate(room);
+        }
+    }
+
+    /** Indexes the last unindexed rows of {@code room}, and returns whether more remain. */
+    private boolean indexSlice(Room room) {
+        int endPosition = readUnindexedLength(room);
+        int startPosition = Math.max(0, endPosition - MAX_ROWS_PER_SLICE);
+        for (int position = startPosition; position < endPosition; position++) {
+            StoredEvent event = room.getEvent(position);
+            if (event.isMerge() && event.getType().equals(EventTypes.ERASURE)) {
+                context.store().put(createKey(room, EVENT_ROW, position), new byte[0]);
+            }
+        }
+        storeUnindexedLength(room, startPosition);
+        if (startPosition == 0) {
+            startRoom(room);
+        }
+        return startPosition > 0;
+    }
+
+    private int readUnindexedLength(Room room) {
+        return readPosition(createKey(room, UNINDEXED_ROW, 0));
+    }
+
+    private void storeUnindexedLength(Room room, int length) {
+        storePosition(createKey(room, UNINDEXED_ROW, 0), length);
+    }
+
+    private int readPosition(byte[] key) {
+        byte[] value = context.store().get(key);
+        return value == null ? 0 : ByteReader.getInt(value, 0);
+    }
+
+    private void storePosition(byte[] key, int position) {
+        context.store().put(key, new ByteWriter().writeInt(position).toByteArray());
+    }
+
     private void scheduleUpdate(Room room) {
         changedRooms.add(room);
         alarm.wakeAfter(UPDATE_DELAY_MILLIS);
@@ -121,8 +205,8 @@ final class ProofNotices {
             updatedFrontiers.put(room, room.getCurrentFrontier());
             room.getChains().getOrigins().stream()
                     .map(origin -> new Recipient(room, origin.getCertificate().name()))
-                    .filter(recipient -> isDeparted(recipient) && activeRecipients.add(recipient))
-                    .forEach(recipient -> jobs.addJob(new NoticeSender(recipient)));
+                    .filter(recipient -> isDeparted(recipient) && !senders.containsKey(recipient))
+                    .forEach(recipient -> jobs.addJob(senders.computeIfAbsent(recipient, NoticeSender::new)));
         }
         changedRooms.clear();
     }
@@ -131,6 +215,32 @@ final class ProofNotices {
     private boolean isDeparted(Recipient recipient) {
         return !recipient.serverName.equals(context.getServerName())
                 && !recipient.room.getServers().isJoined(recipient.serverName);
+    }
+
+    /** Returns the position of the recipient's last removal, or of its last event after a dropped join, or -1. */
+    private int findRemovalPosition(Recipient recipient) {
+        RoomServers servers = recipient.room.getServers();
+        return isDeparted(recipient)
+                ? servers.streamRemovalPositions(recipient.serverName)
+                        .max()
+                        .orElseGet(() -> servers.findLastPositionOfDroppedServer(recipient.serverName))
+                : -1;
+    }
+
+    /** The recipient may read the past of {@code removalPosition}, and may not learn the ID of an event that follows it. */
+    private List<ErasureReceipt> listNotices(Room room, StoredEvent erasureEvent, int removalPosition) {
+        RoomView view = views.apply(room);
+        if (view.isInPast(erasureEvent, removalPosition)) {
+            return List.of();
+        }
+        StoredEvent removal = room.getEvent(removalPosition);
+        return ErasureEvents.readProofs(erasureEvent.getBody()).stream()
+                .filter(entry -> {
+                    int position = room.findPosition(entry.targetId());
+                    return position >= 0 && (position == removalPosition || !view.isInPast(removal, position));
+                })
+                .map(entry -> new ErasureReceipt(room.getId(), entry.targetId(), false, entry.proof()))
+                .toList();
     }
 
     private List<Integer> listEventPositions(Room room, int startPosition, int maxCount) {
@@ -147,6 +257,15 @@ final class ProofNotices {
 
     private static byte[] createKey(Room room, int rowType, int position) {
         return Table.PROOF_NOTICES.createKey(room.getNumber(), rowType, position);
+    }
+
+    private static byte[] createCursorKey(Recipient recipient, int rowType) {
+        return Table.PROOF_NOTICES
+                .startKey()
+                .writeInt(recipient.room.getNumber())
+                .writeInt(rowType)
+                .writeString(recipient.serverName)
+                .toByteArray();
     }
 
     /** Sends one recipient the proofs of one erasure event at a time. */
@@ -168,52 +287,32 @@ final class ProofNotices {
         @Override
         public boolean runSlice() {
             if (cursorKey.length > 0) {
-                context.store()
-                        .put(cursorKey, new ByteWriter().writeInt(nextCursor).toByteArray());
+                storePosition(cursorKey, nextCursor);
             }
             boolean isTopLevel = topLevelServers.includesServer(room, context.getServerName());
-            cursorKey = Table.PROOF_NOTICES
-                    .startKey()
-                    .writeInt(room.getNumber())
-                    .writeInt(isTopLevel ? CURSOR_ROW : OWN_CURSOR_ROW)
-                    .writeString(recipient.serverName)
-                    .toByteArray();
-            byte[] value = context.store().get(cursorKey);
-            List<Integer> positions =
-                    listEventPositions(room, value == null ? 0 : ByteReader.getInt(value, 0), MAX_EVENTS_PER_SLICE);
-            int removalPosition = positions.isEmpty() || !isDeparted(recipient)
-                    ? -1
-                    : room.getServers()
-                            .streamRemovalPositions(recipient.serverName)
-                            .max()
-                            .orElseGet(() -> room.getServers().findLastPositionOfDroppedServer(recipient.serverName));
+            cursorKey = createCursorKey(recipient, isTopLevel ? CURSOR_ROW : OWN_CURSOR_ROW);
+            List<Integer> positions = listEventPositions(room, readPosition(cursorKey), MAX_EVENTS_PER_SLICE);
+            // A cursor would pass the erasure events that are not yet indexed.
+            int removalPosition =
+                    positions.isEmpty() || readUnindexedLength(room) > 0 ? -1 : findRemovalPosition(recipient);
             if (removalPosition < 0) {
-                activeRecipients.remove(recipient);
+                senders.remove(recipient);
                 return false;
             }
             for (int position : positions) {
                 nextCursor = position + 1;
                 StoredEvent event = room.getEvent(position);
-                if ((isTopLevel || isWrittenBy(event, context.getServerName()))
-                        && !views.apply(room).isInPast(event, removalPosition)) {
-                    sendNotices(event, room.getEvent(removalPosition));
+                if (isTopLevel || isWrittenBy(event, context.getServerName())) {
+                    for (ErasureReceipt notice : listNotices(room, event, removalPosition)) {
+                        unansweredCount++;
+                        outbox.addDelivery(new NoticeDelivery(notice), Delivery.Priority.BACKGROUND);
+                    }
+                }
+                if (unansweredCount > 0) {
                     break;
                 }
             }
             return unansweredCount == 0;
-        }
-
-        /** The recipient may not learn the ID of an event that follows its removal, or its last event after a dropped join. */
-        private void sendNotices(StoredEvent erasureEvent, StoredEvent removal) {
-            for (ErasureEvents.ProofEntry entry : ErasureEvents.readProofs(erasureEvent.getBody())) {
-                int position = room.findPosition(entry.targetId());
-                if (position >= 0
-                        && (position == removal.getPosition()
-                                || !views.apply(room).isInPast(removal, position))) {
-                    unansweredCount++;
-                    outbox.addDelivery(new NoticeDelivery(entry), Delivery.Priority.BACKGROUND);
-                }
-            }
         }
 
         private boolean isWrittenBy(StoredEvent event, String serverName) {
@@ -221,20 +320,18 @@ final class ProofNotices {
         }
 
         private final class NoticeDelivery extends Delivery {
-            private final ErasureProof proof;
+            private final ErasureReceipt notice;
 
-            NoticeDelivery(ErasureEvents.ProofEntry entry) {
-                super(Kind.ERASURE_NOTICE, recipient.serverName, entry.targetId());
-                proof = entry.proof();
+            NoticeDelivery(ErasureReceipt notice) {
+                super(Kind.ERASURE_NOTICE, recipient.serverName, notice.eventId());
+                this.notice = notice;
             }
 
-            /** A recipient of an earlier release is sent the notice again after the next start. */
+            /** For a recipient of an earlier release, the delivery stays pending until its upgrade. */
             @Override
             protected void sendMessage(Connection connection) {
-                if (isUnsupported(connection, Protocol.PROOF_NOTICES_FEATURE)) {
-                    outbox.cancelDelivery(this);
-                } else {
-                    connection.sendMessage(new ErasureReceipt(room.getId(), eventId, false, proof));
+                if (!isUnsupported(connection, Protocol.PROOF_NOTICES_FEATURE)) {
+                    connection.sendMessage(notice);
                 }
             }
 

@@ -89,7 +89,8 @@ final class ProofRecovery {
     /** Sends the peer a page of the stored proofs of its own events, and returns the cost. */
     long handleRequest(Connection connection, ProofListRequest request) {
         ProofList page = readPage(request.roomId(), connection.getPeer().getName(), request.cursor());
-        connection.sendMessage(page);
+        // The answer ends the peer's search, so the repetition of its notices must be durable first.
+        context.scheduler().runAfterSync(() -> connection.sendMessage(page));
         Room room = context.rooms().findRoom(request.roomId());
         int endPosition = page.nextCursor() > 0 || room == null ? page.nextCursor() : room.getLength();
         return REQUEST_COST
@@ -255,19 +256,17 @@ final class ProofRecovery {
         private final int remainingPageCount;
 
         PageDelivery(Search search, String sourceName, int cursor, int remainingPageCount) {
-            super(Kind.ERASURE_REQUEST, sourceName, search.room.getId().createEventId());
+            super(Kind.PROOF_LIST_REQUEST, sourceName, search.room.getId().createEventId());
             this.search = search;
             this.sourceName = sourceName;
             this.cursor = cursor;
             this.remainingPageCount = remainingPageCount;
         }
 
-        /** A source of an earlier release is asked again at the next start. */
+        /** For a source of an earlier release, the delivery stays pending until its upgrade. */
         @Override
         protected void sendMessage(Connection connection) {
-            if (isUnsupported(connection, ProofListRequest.FEATURE)) {
-                outbox.cancelDelivery(this);
-            } else {
+            if (!isUnsupported(connection, ProofListRequest.FEATURE)) {
                 connection.sendMessage(new ProofListRequest(search.room.getId(), cursor));
             }
         }

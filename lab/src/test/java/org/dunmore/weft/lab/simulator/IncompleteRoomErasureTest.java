@@ -175,6 +175,20 @@ class IncompleteRoomErasureTest {
         return chunks;
     }
 
+    @Test
+    void departedOriginErasesAgainOnceTheMembersAreUpgraded() {
+        restoreDepartedOrigin();
+        emulateEarlierRelease(CREATOR);
+        emulateEarlierRelease(MODERATOR);
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+
+        fixture.restartServer(CREATOR, server -> Fixture.rewriteMessages(server, message -> message));
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
     private void restoreDepartedOrigin() {
         SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
         fixture.awaitEvent(CREATOR, fixture.setMembership(ORIGIN, ORIGIN, "leave"));
@@ -190,6 +204,9 @@ class IncompleteRoomErasureTest {
                 index,
                 server -> Fixture.rewriteMessages(server, message -> switch (message) {
                     case Message.Hello hello -> new Message.Hello(List.of(MediaMessage.FEATURE), hello.siteName());
+                    case Message.ErasureReceipt receipt
+                    when !receipt.settled() ->
+                        new Message.ErasureReceipt(receipt.roomId(), receipt.eventId(), false, null);
                     case Message.ProofList page ->
                         new Message.ProofList(page.roomId(), page.cursor(), false, List.of(), 0);
                     default -> message;

@@ -12,7 +12,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that has left a room erases the texts that it holds, and learns of no others. */
 class ProofNoticeTest {
@@ -172,7 +171,6 @@ class ProofNoticeTest {
     }
 
     @Test
-    @ExpectedToFail("a bundle carries no notices")
     void bundleErasesTextOnDepartedServer() {
         EventId target = sendTarget();
         leaveRoom();
@@ -186,7 +184,6 @@ class ProofNoticeTest {
     }
 
     @Test
-    @ExpectedToFail("an answered notice is not repeated")
     void restoredDepartedServerErasesAgain() {
         EventId target = sendTarget();
         leaveRoom();
@@ -201,7 +198,6 @@ class ProofNoticeTest {
     }
 
     @Test
-    @ExpectedToFail("the erasure events that an earlier release stored are not indexed")
     void erasureBeforeTheUpgradeReachesDepartedServer() {
         EventId target = sendTarget();
         leaveRoom();
@@ -218,6 +214,48 @@ class ProofNoticeTest {
         }
 
         healNetwork();
+
+        assertThat(isErased(target)).isTrue();
+    }
+
+    @Test
+    void bundleCarriesTheNoticesOfManyErasureEvents() {
+        List<EventId> targets = Stream.generate(this::sendTarget).limit(40).toList();
+        leaveRoom();
+        fixture.splitNetwork(DEPARTED);
+        for (EventId target : targets) {
+            redactEvent(target);
+            simulation.runFor(1000);
+        }
+        simulation.runFor(SETTLE_MILLIS);
+
+        BundleTransport.importBundle(
+                fixture, DEPARTED, BundleTransport.exportBundle(fixture, CREATOR, DEPARTED, false));
+
+        assertThat(targets).allMatch(this::isErased);
+    }
+
+    @Test
+    void departedServerGetsItsNoticesAfterItsUpgrade() {
+        EventId target = sendTarget();
+        leaveRoom();
+        fixture.restartServer(
+                DEPARTED,
+                server -> Fixture.rewriteMessages(server, message -> switch (message) {
+                    case Message.Hello hello -> new Message.Hello(List.of(), hello.siteName());
+                    case Message.ErasureReceipt _ -> new Message.Pong(false);
+                    default -> message;
+                }));
+        SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
+        redactEvent(target);
+        simulation.runFor(900_000);
+
+        // An earlier release has ignored the notice.
+        fixture.restartServer(DEPARTED, server -> {
+            server.restoreDisk(snapshot);
+            Fixture.rewriteMessages(server, message -> message);
+        });
+        simulation.runFor(SETTLE_MILLIS);
 
         assertThat(isErased(target)).isTrue();
     }
