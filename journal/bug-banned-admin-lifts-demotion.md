@@ -13,4 +13,5 @@ A repair also removed an entry that equals `users_default` when it withdrew or r
 The earlier fix had also made that test and `invalid_repair` accept a withdrawal for any contested promotion of the sender. Both now require the chain for the needed level,
 and a revocation in the past of the repair and outside that of the grant (`checker/test/repairs.test.js`).
 
-**Cost.** A lift whose sender concurrently lost an unrelated level does not count once a repair has copied it.
+**Cost.** A lift whose sender concurrently lost an unrelated level does not count once a repair has copied it (`CanceledLiftTest.copiedLiftCountsIfItsSendersDemotionPermitsIt`, expected to fail).
+To count the lift whenever the demotion's levels permit it did not help: the repair's server still withdraws a copied grant for any effective revocation of its sender. That rule, and the checker's copy of it, would have to judge levels too.

@@ -16,4 +16,5 @@ The source's own leave is evidence if it follows the redaction, because it follo
 
 ## Cost
 
-A trailing byte in the row of an incomplete transfer. A source that another server has removed still delays the erasure for 7 days, because the missing events may cancel that removal.
+A trailing byte in the row of an incomplete transfer. A source that another server has removed still delays the erasure for 7 days, because the missing events may cancel that removal
+(`ErasureEvidenceTest.removalOfALostSourceByAnotherServerEndsTheWait`, expected to fail). A new redaction ends that wait (`newRedactionEndsTheWaitForARemovedSource`).

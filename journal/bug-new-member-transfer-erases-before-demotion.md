@@ -34,4 +34,6 @@ anyone removes it and the event is redacted again. A removed origin that got the
 ## Not closed
 
 A source that lacks the demotion, such as a relay whose own transfer broke off, gives true evidence, and the origin erases ([unavoidable-limits.md](unavoidable-limits.md)).
-`RevocationRepairer` and `InviteRenewal` omitted a new member's stream too, and now wait for it (`NewMemberBacklogTest`), but only for 20 and 30 s. They destroy nothing.
+`RevocationRepairer` and `InviteRenewal` omitted a new member's stream too, and now wait for it (`NewMemberBacklogTest`).
+A renewal waited for only 30 s, and not at all once the stream had broken off, so over 64 kbit/s it invited a user again whose invite the backlog withdrew. It now waits until 30 s after the last bytes of a backlog, for at most an hour.
+A repair [waits for only 20 s](unavoidable-limits.md#a-repair-within-a-slow-backlog).

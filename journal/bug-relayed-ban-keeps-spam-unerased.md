@@ -18,4 +18,5 @@ Two rules were rejected, because the source may hold a demotion that the origin 
 
 ## Cost
 
-No new message: an earlier release refuses the query. It needs a link, so with bundles only, a relayed redaction waits for a top-level server or the 7 days, which a restart begins again.
+No new message: an earlier release refuses the query. It needs a link, so with bundles only, a relayed redaction waits for a top-level server or the 7 days, which a restart begins again
+(`ErasureEvidenceTest.bannedOriginAsksTheRelayByBundles`, expected to fail). Queries and their answers in bundles would close that, and were not built.

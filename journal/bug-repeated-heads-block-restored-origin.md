@@ -18,4 +18,5 @@ The repeated heads moved to the [removal record](bug-removal-bundle-erases-befor
 
 An earlier release ignores the repeated heads, so with a concurrent power event it signs only over a link.
 
-By reading, the heads of a truncated bundle that the recipient may no longer read still delay it for up to 7 days.
+The heads of a truncated bundle that the recipient may no longer read still delay it for up to 7 days (`truncatedBundleBlocksNoErasureAfterARemoval`, expected to fail).
+They may be a demotion that the requester lacks. Asking the requester whether it holds them would close that, and was not built.

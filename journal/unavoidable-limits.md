@@ -37,6 +37,36 @@ So two promises conflict, and Weft keeps the messages: it seals after a million 
 `AutoSealTest.sealsAServerThatImitatesABacklogWithinAnHour`, which is expected to fail, is the second. That the latter never takes the change is no evidence, because an honest server with a full disk does not either.
 This does not cover arrivals that no backlog has, such as small packs or [short connections](bug-short-connections-avoid-seal.md).
 
+## A seal in 80 s for a server that withholds its pongs
+
+In one run, the link toward an honest server delays everything by minutes, while its users' messages leave through the other direction. It has seen neither the ban, nor the request for its heads, nor the ping.
+In the other, a hostile server has seen all three and answers none. The moderator's server receives the same bytes. d310361 sealed both after 80 s, which hid the honest user's confirmed messages.
+No limit is right for both, and Weft's is 10 minutes: `AutoSealTest.doesNotSealWhileTheServerReceivesEventsThatPrecedeTheChange` is the first run, and `sealsAfterEightArrivalsWithoutAnAnswerOrAPong`, which is expected to fail, is the second.
+
+This does not cover a server that answers the ping, which proves that the request has arrived.
+
+## A final seal for a server that claims a recovery
+
+In one run, a server wrote 30 messages before the ban reached it, exported each in a bundle, and was restored. The bundles return one at a time, and it passes each message on after it has stated that it holds the ban.
+In the other, a hostile server writes the same messages after the ban, and sends the same heads and the same claim. It signs the events in both runs, and no clock or counter is outside its control.
+A final seal in the second run therefore voids the rest of the first for good. A limit on the excused returns only changes the number 30.
+
+So Weft writes provisional seals, whose quiet period grows from 30 s to 32 hours. `HonestSealFaultTest.successiveBundlesOfLostEventsVoidNothing` is the first run, and
+`ClaimedRecoveryTest.sealStaysAlthoughTheServerClaimsARecovery`, which is expected to fail, is the second. A moderator's own seal stays.
+
+## A synthetic redaction for a seal that is lifted later
+
+A client shows a message, and a provisional seal then voids it. In one run the seal stays, because its server never settles. In the other it is lifted an hour later. The reader's server has the same input in that hour.
+In the first run it must send a redaction, the only event that hides another in a Matrix client. So it sends one in the second, and Matrix has no event that undoes it. A copy under another ID would be a second message, which no other server has.
+
+This covers only a client that keeps its events across a limited timeline, until it reloads (`LiftedSealSyncTest.liftedMessageHasNoRedactionInAnyTimeline`, expected to fail).
+
+## A repair within a slow backlog
+
+A merge has dropped a ban, and a peer is delivering a backlog slowly. In one run the peer is honest, and the backlog ends with an unban. In the other it is the banned user's server, which trickles events to keep that user's rights.
+The bytes are the same until the end. A repair within a bounded time in the second run precedes the unban in the first. Weft repairs after 20 s, and [restores a concurrent lift](../docs/resolution.md#repairs) when it arrives.
+`RevocationRepairTest.waitsWhileASlowBacklogArrives`, which is expected to fail, shows the wait. This does not cover a large catch-up at full speed, for which a repair waits.
+
 ## An origin erased before any news of the demotion could reach it
 
 A moderator redacts on the origin's side of a split. In one run the other side demotes that moderator; in another it does nothing, or is gone for good. The origin receives the same
@@ -73,6 +103,38 @@ This ends with the first contact (`UnreportedRoomTest.wipedServerWithoutSeedsAns
 
 A restored server that is cut off has the same disk and input whether a transaction is new or was confirmed after the backup. It must confirm a new one (P3), and cannot know the first
 event's ID, so a retry gets a second one. This does not cover tags that the server dropped, and it does not show that the duplicate must stay visible after the heal.
+
+## Registering an invitee who has a level
+
+A stored room gives a level to a user who is invited, has never joined and has no account. In one run that person has yet to register. In the other they had an account, and a wipe destroyed it.
+An account is no event, so the disk and the peers' answers are the same. To let the person register in the first run gives a stranger the level in the second. So only the operator creates the account:
+`RegistrationTest.aPowerLevelReservesTheNameOfAnInvitedUser` is the second run, and `inviteeWithAPowerLevelCanRegisterLater`, which is expected to fail, is the first.
+
+This does not cover an invitee without a level, or a room that the server does not store.
+
+## The file of a forward whose server has left
+
+In a split, a server forwards a file into a room that has none of its holders, and leaves the original's room. After the heal it asks a holder for the file. In another run it has only left, and asks all the same.
+The holder has the same events in both, because it is not in the forward's room. To show it the forward proves nothing, since the server can sign one at any time with an earlier timestamp.
+Only a joined server may read a room's files, so the holder refuses in the second run, and therefore in the first. To refuse the forward or the leave until the fetch ends would refuse a send in a split.
+
+So two promises conflict, and Weft keeps the one of access (`MediaTransferTest.forwardIsFetchedAfterItsServerHasLeftTheRoomOfTheOriginal`, expected to fail). This ends when a user of that server rejoins.
+
+## A revoked key's events through a relay
+
+A revocation is no event of a room, and names no point in any chain. A server that holds it receives an event of that key from a member. In one run an honest member had accepted
+the event in a split, before any news of the revocation, and its own users' later messages cite it. In the other a colluding member passes on a thief's new event. To refuse it in the first run
+splits the room for good. That the event cites a message which followed the revocation proves nothing either, because an honest side of a split can have that message and not the revocation.
+
+A seal is the revocation that all servers order alike. This does not cover the key's own connections, which are refused.
+
+## An invite from outside the room, while no member is reachable
+
+A server that is not in a room can check an invite only against the room's history. If a cut follows the invite's delivery, it sees the same from a member and from a stranger who knows the room's ID.
+`/sync` has one invite for each room. Showing the first lets the stranger precede the true one, and showing the last lets them follow it. Both are stored, and a join asks each inviting server, so the true invite still admits.
+
+This does not cover a server that reaches a member: an invitee's server [may read the history](../docs/protocol.md#rights), and could check both invites against it.
+So `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt` is an ordinary bug.
 
 ## Copies on hostile servers and on clients
 

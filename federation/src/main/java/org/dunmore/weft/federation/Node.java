@@ -140,12 +140,13 @@ public final class Node implements Protocol, RoomGateway {
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
         inviteInbox = new InviteInbox(context);
-        memberEvents = new MemberEventDelivery(context, peers.getDirectory(), outbox, new InviteRenewal(context, this));
+        transfers = new IncompleteTransfers(context, peers, replicator);
+        memberEvents = new MemberEventDelivery(
+                context, peers.getDirectory(), outbox, new InviteRenewal(context, replicator, transfers, this));
         offers = new Offers(context);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
         roomComparison = new RoomComparison(context, peers, replicator);
-        transfers = new IncompleteTransfers(context, peers, replicator);
         bundles = new Bundles(
                 context,
                 peers.getDirectory(),

@@ -6,6 +6,9 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /**
@@ -18,25 +21,46 @@ public final class InviteRenewal {
     /** A peer can announce events without ever sending them. */
     private static final long MAX_BACKLOG_WAIT_MILLIS = 30_000;
 
+    /** The limit while a backlog keeps arriving. A hostile peer can trickle one. */
+    private static final long MAX_TRANSFER_WAIT_MILLIS = 3_600_000;
+
     private final NodeContext context;
+    private final Replicator replicator;
+    private final IncompleteTransfers transfers;
     private final RoomGateway gateway;
 
-    public InviteRenewal(NodeContext context, RoomGateway gateway) {
+    public InviteRenewal(
+            NodeContext context, Replicator replicator, IncompleteTransfers transfers, RoomGateway gateway) {
+        this.transfers = transfers;
         this.context = context;
+        this.replicator = replicator;
         this.gateway = gateway;
     }
 
     /** Replaces {@code invite} once {@code room} has caught up, if it is still current then, and runs {@code callback}. */
     void renewInvite(Room room, StateEvent invite, Runnable callback) {
-        scheduleAttempt(room, invite, callback, context.scheduler().getNow() + MAX_BACKLOG_WAIT_MILLIS);
+        long now = context.scheduler().getNow();
+        scheduleAttempt(room, invite, callback, now, now);
     }
 
-    private void scheduleAttempt(Room room, StateEvent invite, Runnable callback, long deadlineMillis) {
-        context.scheduler().scheduleAction(context.scheduler().getNow() + RETRY_MILLIS, () -> {
+    /** A stream can break off and resume, so an incomplete transfer counts too. */
+    private boolean hasBacklog(Room room) {
+        return gateway.hasPendingEvents(room.getId()) || transfers.hasMissingEvents(room);
+    }
+
+    private void scheduleAttempt(
+            Room room, StateEvent invite, Runnable callback, long startMillis, long progressMillis) {
+        long previousMillis = context.scheduler().getNow();
+        context.scheduler().scheduleAction(previousMillis + RETRY_MILLIS, () -> {
+            long now = context.scheduler().getNow();
+            RoomReplica replica = replicator.findReplica(room.getId());
+            long newProgressMillis =
+                    replica != null && replica.hasReceivedBacklogSince(previousMillis) ? now : progressMillis;
             if (gateway.getRecovery().isRecovering(room.getId())
-                    || (gateway.hasPendingEvents(room.getId())
-                            && context.scheduler().getNow() < deadlineMillis)) {
-                scheduleAttempt(room, invite, callback, deadlineMillis);
+                    || (now - newProgressMillis < MAX_BACKLOG_WAIT_MILLIS
+                            && now - startMillis < MAX_TRANSFER_WAIT_MILLIS
+                            && hasBacklog(room))) {
+                scheduleAttempt(room, invite, callback, startMillis, newProgressMillis);
             } else {
                 var _ = gateway.prepareSend(room.getId())
                         .thenRun(() -> authorInvite(room, invite))

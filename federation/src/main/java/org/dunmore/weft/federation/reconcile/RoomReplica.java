@@ -182,6 +182,12 @@ public final class RoomReplica {
                 || inboundStreams.listStreams().stream().anyMatch(InboundStream::isDeliveringBacklog);
     }
 
+    /** Returns whether a stream whose last pack had new events has more, and has been active since {@code sinceMillis}. */
+    public boolean hasReceivedBacklogSince(long sinceMillis) {
+        return inboundStreams.listStreams().stream()
+                .anyMatch(stream -> stream.isDeliveringBacklog() && stream.getIdleSinceMillis() >= sinceMillis);
+    }
+
     public boolean isLargeGapPending() {
         return (long) getPendingEventCount() * fetchScheduler.getEventBytes() >= GapSize.LARGE_BYTES;
     }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An origin's wait for evidence ends when the origin or the redaction's source has left the room. */
 class ErasureEvidenceTest {
@@ -101,15 +102,7 @@ class ErasureEvidenceTest {
                         .setPowerLevels(
                                 fixture.roomId(),
                                 Map.of(fixture.getUser(MODERATOR), 50, fixture.getUser(ORIGIN), 60))));
-        fixture.getServer(RELAY).kill();
-        fixture.getNetwork().cutGroups(simulation.selectServers(ORIGIN), simulation.selectServers(CREATOR));
-        fixture.getNetwork()
-                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
-        simulation.runFor(SETTLE_MILLIS);
-        fixture.awaitEvent(ORIGIN, redactTarget(MODERATOR));
-        fixture.getServer(MODERATOR).kill();
-        fixture.setMembership(CREATOR, MODERATOR, "leave");
-        healNetwork();
+        removeLostSource();
         assertThat(isErased(ORIGIN)).isFalse();
 
         fixture.setMembership(ORIGIN, MODERATOR, "ban");
@@ -140,6 +133,74 @@ class ErasureEvidenceTest {
 
         assertThat(fixture.hasEvent(ORIGIN, kick)).isTrue();
         assertThat(isErased(ORIGIN)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("the lost source may hold a demotion, and events that cancel its removal")
+    void removalOfALostSourceByAnotherServerEndsTheWait() {
+        removeLostSource();
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    void newRedactionEndsTheWaitForARemovedSource() {
+        removeLostSource();
+
+        redactTarget(CREATOR);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a bundle carries no query to the redaction's source")
+    void bannedOriginAsksTheRelayByBundles() {
+        deliverBanByRelay();
+
+        for (int index : List.of(RELAY, MODERATOR, RELAY, MODERATOR)) {
+            BundleTransport.exchangeBundles(fixture, ORIGIN, index);
+            simulation.runFor(10_000);
+        }
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    /** The bundle has the heads of a member, and ends before their last pack. */
+    @Test
+    @ExpectedToFail(
+            "the missing heads may be a demotion that the requester lacks, and a removed server may not read them")
+    void truncatedBundleBlocksNoErasureAfterARemoval() {
+        fixture.splitNetwork(ORIGIN);
+        fixture.splitNetwork(CREATOR);
+        fixture.sendMessages(RELAY, 10);
+        List<byte[]> bundle = BundleTransport.exportBundle(fixture, RELAY, ORIGIN, false);
+        bundle.removeIf(chunk -> chunk.length == 0);
+        assertThat(BundleTransport.importBundle(fixture, ORIGIN, bundle.subList(0, bundle.size() - 2))
+                        .incompleteRooms())
+                .hasSize(1);
+        fixture.setMembership(CREATOR, ORIGIN, "ban");
+        importBundle(CREATOR, ORIGIN);
+        fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR, RELAY));
+        fixture.awaitConvergence(CREATOR, MODERATOR, RELAY);
+        redactTarget(CREATOR);
+
+        healNetwork();
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    /** The moderator's server stops just after it has delivered the redaction, and the creator kicks the moderator. */
+    private void removeLostSource() {
+        fixture.getServer(RELAY).kill();
+        fixture.getNetwork().cutGroups(simulation.selectServers(ORIGIN), simulation.selectServers(CREATOR));
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
+        simulation.runFor(SETTLE_MILLIS);
+        fixture.awaitEvent(ORIGIN, redactTarget(MODERATOR));
+        fixture.getServer(MODERATOR).kill();
+        fixture.setMembership(CREATOR, MODERATOR, "leave");
+        healNetwork();
     }
 
     /** Sets the moderator's level, and makes the relay's user a second moderator. */

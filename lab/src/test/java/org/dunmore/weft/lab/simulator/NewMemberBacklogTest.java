@@ -4,18 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import org.dunmore.weft.core.event.EventId;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 1 gets a backlog from server 3, whose join ends that backlog. Server 2 has the invitee. */
 class NewMemberBacklogTest {
     /** The backlog cancels the withdrawal of an invite in its first pack, and withdraws that invite in its last. */
-    @Test
-    void inviteIsNotRenewedWithinTheBacklog() {
+    @ParameterizedTest
+    @ValueSource(ints = {1_000_000, 64_000})
+    void inviteIsNotRenewedWithinTheBacklog(int bitsPerSecond) {
         Simulation simulation = new Simulation(1, 4);
         simulation.disableEventChecks();
         simulation
                 .getNetwork()
-                .addLink(simulation.selectServers(0, 3), simulation.selectServers(1, 2), 1_000_000, 50, 0);
+                .addLink(simulation.selectServers(0, 3), simulation.selectServers(1, 2), bitsPerSecond, 50, 0);
         Fixture fixture = Fixture.createFixture(simulation, 2);
         SimulatedUser creator = fixture.getUser(0);
         fixture.awaitEvent(
@@ -32,7 +34,10 @@ class NewMemberBacklogTest {
         fixture.getServer(0).kill();
 
         fixture.getNetwork().healNetwork();
-        fixture.awaitEvent(1, joinId);
+        simulation.runUntil(
+                () -> fixture.hasEvent(1, joinId),
+                Simulation.CONVERGENCE_MILLIS * (1_000_000 / bitsPerSecond),
+                () -> "server 1 lacks the join");
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
         assertThat(fixture.getRoom(1)

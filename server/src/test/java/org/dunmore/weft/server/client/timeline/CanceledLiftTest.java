@@ -8,6 +8,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A canceled promotion lifts no demotion, and a repair writes a level as the user did whose change it repeats. */
 @ParameterizedClass
@@ -49,6 +50,37 @@ class CanceledLiftTest extends ThreeServerRoom {
 
         assertThat(new long[] {getLevel(moderator), getLevel(westAdmin), getLevel(bystander)})
                 .containsOnly(0);
+    }
+
+    @Test
+    void copiedLiftEndsIfItsSendersDemotionForbidsIt() {
+        assertLevelAfterCopiedLift(59, 0);
+    }
+
+    @Test
+    @ExpectedToFail("a repair withdraws a grant that it copied for any concurrent demotion of the grant's sender")
+    void copiedLiftCountsIfItsSendersDemotionPermitsIt() {
+        assertLevelAfterCopiedLift(74, 60);
+    }
+
+    /** The lift needs the level 60, and its sender is concurrently demoted to {@code senderLevel}. */
+    private void assertLevelAfterCopiedLift(long senderLevel, long expectedLevel) {
+        setLevel(creator, northAdmin, senderLevel);
+        setLevel(southAdmin, moderator, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, member, -1);
+        north.pullFrom(south, room);
+        east.pullFrom(north, room);
+        setLevel(eastAdmin, westAdmin, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, member, -2);
+        setLevel(northAdmin, moderator, 60);
+        repairOnEast();
+        assertThat(getEastLevel(moderator)).isEqualTo(60);
+
+        settleAllServers();
+
+        assertThat(getLevel(moderator)).isEqualTo(expectedLevel);
     }
 
     @ParameterizedTest

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.view.RepairPolicy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server writes its user's ban, kick, demotion or seal again if a merge drops it. */
 class RevocationRepairTest extends ThreeServerRoom {
@@ -191,6 +192,22 @@ class RevocationRepairTest extends ThreeServerRoom {
         west.advanceSeconds(2);
 
         assertThat(getMembership(member)).isEqualTo(Membership.BAN);
+    }
+
+    /** The rest of the backlog, which arrives for over a minute, may lift the ban. */
+    @Test
+    @ExpectedToFail("a slow backlog and a target's trickle are the same input, so a repair waits for only 20 s")
+    void waitsWhileASlowBacklogArrives() {
+        overrideBan(creator);
+        west.pendingEventCount = 1;
+        exchangeEvents();
+        for (int index = 0; index < 6; index++) {
+            bystander.sendTexts(room, "backlog", 10);
+            west.pullFrom(north, room);
+            west.advanceSeconds(10);
+        }
+
+        assertThat(getMembership(member)).isEqualTo(Membership.JOIN);
     }
 
     @Test
