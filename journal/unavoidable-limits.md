@@ -49,9 +49,10 @@ This does not cover a server that answers the ping, which proves that the reques
 
 In one run, a server wrote 30 messages before the ban reached it, exported each in a bundle, and was restored. The bundles return one at a time, and it passes each message on after it has stated that it holds the ban.
 In the other, a hostile server writes the same messages after the ban, and sends the same heads and the same claim. It signs the events in both runs, and no clock or counter is outside its control.
-A final seal in the second run therefore voids the rest of the first for good. A limit on the excused returns only changes the number 30.
+A final seal in the second run therefore voids the rest of the first for good. A limit on the excused returns only changes the number 30: one of 20 was tried,
+and sealed the hostile server for good, but left messages of the honest one void that are otherwise all shown within two hours.
 
-So Weft writes provisional seals, whose quiet period grows from 30 s to 32 hours. `HonestSealFaultTest.successiveBundlesOfLostEventsVoidNothing` is the first run, and
+So Weft writes provisional seals, whose quiet period grows from 30 s to 32 hours. `HonestSealFaultTest.successiveBundlesOfLostEventsVoidNothing` is the first run with six bundles, and
 `ClaimedRecoveryTest.sealStaysAlthoughTheServerClaimsARecovery`, which is expected to fail, is the second. A moderator's own seal stays.
 
 ## A synthetic redaction for a seal that is lifted later
@@ -74,6 +75,9 @@ messages in both until the heal. If it erases in bounded time in the second run,
 servers that could demote, one dead server keeps every redacted text on all disks.
 
 So this is a conflict between two promises, and Weft keeps the one of erasure. It does not cover an origin that holds the demotion ([bug-origin-erases-despite-known-demotion.md](bug-origin-erases-despite-known-demotion.md)).
+
+An origin that waited 20 s, and then for every unreachable top-level server, passed `ContestedErasureTest.demotionInAThirdPartitionPreventsErasure` and failed eight other tests of erasure.
+Nor does the argument cover a relay whose own transfer broke off, which could mark its heads as incomplete. That was not built: it helps only the next hop, and one lost server would then delay erasures on other servers for 7 days.
 
 ## A departed origin signs for a hostile top-level server
 
