@@ -16,6 +16,7 @@ final class KeyWinners {
     static final Comparator<StateEvent> HEAD_ORDER =
             Comparator.comparingInt(KeyWinners::getStrength).thenComparing(EventOrder::compareTimestampAndId);
     private static final Comparator<RankedEvent> RANK_ORDER = Comparator.comparingLong(RankedEvent::rank)
+            .thenComparingInt(ranked -> -ranked.getDepth())
             .thenComparing(RankedEvent::hasDemotion)
             .thenComparing(RankedEvent::event, EventOrder::compareTimestampAndId)
             .reversed();
@@ -25,7 +26,12 @@ final class KeyWinners {
     private final WrittenEvents heads;
     private final WorkCounter work;
 
-    private record RankedEvent(StateEvent event, long rank, boolean hasDemotion) {}
+    private record RankedEvent(StateEvent event, long rank, boolean hasDemotion) {
+        /** Deeper power levels of the same rank must not reverse a conflict, or a user could restore their lost promotion. */
+        int getDepth() {
+            return event.change.kind() == StateChange.Kind.POWER_LEVELS ? event.lineageLength : 0;
+        }
+    }
 
     KeyWinners(AuthGraph graph, CausalOrder causalOrder, WorkCounter work) {
         this.graph = graph;

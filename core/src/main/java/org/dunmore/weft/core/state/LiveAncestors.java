@@ -50,11 +50,14 @@ final class LiveAncestors {
             }
         }
         ValuedEventSet events = eventsByKey.get(graph.getKeyIndex(authIndex));
-        List<StateEvent> heads = events == null ? new ArrayList<>() : listHeads(events, region.getIndex(slot));
         int fallback = verdicts.skipCanceledEvents(authIndex);
-        if (fallback != NONE
-                && region.findSlot(fallback) == NONE
-                && heads.stream().noneMatch(head -> causalOrder.isAncestor(fallback, head.index))) {
+        // The ancestors of this event had lost to the fallback, or were canceled, before any canceled event took the
+        // key.
+        StateEvent oldestCanceled =
+                graph.getEvent(authIndex).findInLineage(StateEvent.getLineageLength(graph.findEvent(fallback)) + 1);
+        List<StateEvent> heads =
+                events == null ? new ArrayList<>() : listHeads(events, region.getIndex(slot), oldestCanceled.index);
+        if (fallback != NONE && heads.stream().noneMatch(head -> causalOrder.isAncestor(fallback, head.index))) {
             heads.add(graph.getEvent(fallback));
         }
         Comparator<StateEvent> order = graph.getEvent(authIndex).getMembership() == Membership.NONE
@@ -65,14 +68,18 @@ final class LiveAncestors {
                 : AuthGraph.getIndex(heads.stream().max(order).orElse(null));
     }
 
-    /** Returns the maximal ancestors of the event {@code index} among {@code events}, or more than MAX_HEADS of them. */
-    private List<StateEvent> listHeads(ValuedEventSet events, int index) {
+    /**
+     * Returns the maximal elements of {@code events} that are ancestors of the event {@code index} and not of the event
+     * {@code excludingIndex}, or more than MAX_HEADS of them.
+     */
+    private List<StateEvent> listHeads(ValuedEventSet events, int index, int excludingIndex) {
         List<StateEvent> heads = new ArrayList<>();
         List<PersistentBitSet> headPasts = new ArrayList<>();
+        PersistentBitSet excluded = causalOrder.getPast(excludingIndex);
         PersistentBitSet past = causalOrder.getPast(index);
         for (int wordNumber = events.getWordCount() - 1; wordNumber >= 0; wordNumber--) {
             int wordIndex = events.getWordIndex(wordNumber);
-            long bits = events.getWord(wordNumber) & past.getWord(wordIndex);
+            long bits = events.getWord(wordNumber) & past.getWord(wordIndex) & ~excluded.getWord(wordIndex);
             for (PersistentBitSet headPast : headPasts) {
                 bits &= ~headPast.getWord(wordIndex);
             }

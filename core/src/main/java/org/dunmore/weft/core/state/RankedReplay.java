@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.LevelChange;
 import org.dunmore.weft.core.auth.Membership;
@@ -28,33 +27,37 @@ final class RankedReplay {
     private final CausalOrder causalOrder;
     private final EventMarks inputMarks;
     private final IntFunction<RoomState> statesAfter;
-    private final ToIntFunction<Verdicts> joinRulesSelector;
+    private final WinnerSelector winnerSelector;
     private final WorkCounter work;
     private final BitSet effective = new BitSet();
 
-    /** The effective events, and those of unconflicted keys. No sweep cancels them. */
+    /** The effective events, and those of fixed keys. No sweep cancels them. */
     private final BitSet protectedEvents = new BitSet();
 
-    /** @param joinRulesSelector returns the index of the join rule that would win with the given verdicts, or NONE */
+    interface WinnerSelector {
+        /** Returns the index of the event that would win {@code keyIndex} with {@code verdicts}, or NONE. */
+        int selectWinner(int keyIndex, Verdicts verdicts);
+    }
+
     RankedReplay(
             AuthGraph graph,
             ReplayRegion region,
             CausalOrder causalOrder,
             EventMarks inputMarks,
             IntFunction<RoomState> statesAfter,
-            ToIntFunction<Verdicts> joinRulesSelector,
+            WinnerSelector winnerSelector,
             WorkCounter work) {
         this.graph = graph;
         this.region = region;
         this.causalOrder = causalOrder;
         this.inputMarks = inputMarks;
         this.statesAfter = statesAfter;
-        this.joinRulesSelector = joinRulesSelector;
+        this.winnerSelector = winnerSelector;
         this.work = work;
     }
 
-    Verdicts replayEvents(BitSet unconflicted) {
-        protectedEvents.or(unconflicted);
+    Verdicts replayEvents(BitSet fixedEvents) {
+        protectedEvents.or(fixedEvents);
         Verdicts verdicts = new Verdicts(graph, region, inputMarks.canceled());
         BitSet pending = new BitSet();
         for (int slot = 0; slot < region.size(); slot++) {
@@ -118,10 +121,13 @@ final class RankedReplay {
             findConflicts(subject -> subject == Subject.SENDER_LEVEL, this::visitRank)
                     .forEach(slot -> verdicts.lowerRank(slot, Restrictions.computeNeed(region.getEvent(slot))));
             findConflicts(_ -> true, this::visitUses).forEach(verdicts.canceled::set);
-            boolean hasJoinRules = active.stream()
-                    .anyMatch(slot -> graph.getKeyIndex(region.getIndex(slot)) == StateKeyTable.JOIN_RULES_INDEX);
+            if (hasActiveEvent(StateKeyTable.POWER_LEVELS_INDEX)) {
+                applyWinningLevels();
+            }
+            boolean hasJoinRules = hasActiveEvent(StateKeyTable.JOIN_RULES_INDEX);
             if (hasJoinRules || !verdicts.canceled.isEmpty()) {
-                int winner = hasJoinRules ? joinRulesSelector.applyAsInt(verdicts) : NONE;
+                int winner =
+                        hasJoinRules ? winnerSelector.selectWinner(StateKeyTable.JOIN_RULES_INDEX, verdicts) : NONE;
                 JoinRuleLineage joinRules = new JoinRuleLineage(graph, region, causalOrder, verdicts, active, winner);
                 for (int slot = 0; slot < region.size(); slot++) {
                     if (!verdicts.canceled.get(slot)) {
@@ -131,6 +137,30 @@ final class RankedReplay {
                 work.addOperations(region.size(), 50);
             }
             return verdicts;
+        }
+
+        private boolean hasActiveEvent(int keyIndex) {
+            return active.stream().anyMatch(slot -> graph.getKeyIndex(region.getIndex(slot)) == keyIndex);
+        }
+
+        /** Ends the rights that no change revokes, such as those from power levels that lost their key. */
+        private void applyWinningLevels() {
+            int winner = winnerSelector.selectWinner(StateKeyTable.POWER_LEVELS_INDEX, verdicts);
+            LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, active, winner, work);
+            for (int slot = 0; slot < region.size(); slot++) {
+                if (verdicts.canceled.get(slot) || verdicts.getRank(slot) > roundRank) {
+                    continue;
+                }
+                StateEvent event = region.getEvent(slot);
+                StateEvent concurrent = lineage.findNewestConcurrent(event);
+                if (concurrent != null && !concurrent.getSender().equals(event.getSender())) {
+                    verdicts.lowerRank(slot, concurrent.change.powerLevels().getUserLevel(event.change.sender()));
+                    if (!protectedEvents.get(slot) && lineage.forbidsEvent(concurrent, event)) {
+                        verdicts.canceled.set(slot);
+                    }
+                }
+            }
+            work.addOperations(region.size(), 100);
         }
 
         private void visitRank(int slot, Restrictions.Visitor visitor) {

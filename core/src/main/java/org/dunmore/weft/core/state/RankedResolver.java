@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.IntFunction;
-import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /** State resolution of {@link org.dunmore.weft.core.auth.RoomVersion#WEFT_1}, in time proportional to the region. */
@@ -30,12 +29,14 @@ final class RankedResolver {
     /** See {@link StateResolver#resolveFrontier}. */
     RoomState resolveFrontier(int frontier, int[] elements, IntFunction<RoomState> statesAfter) {
         RoomState base = statesAfter.apply(elements[0]);
+        PersistentBitSet.DifferenceCollector disputed = base.marks.canceled().collectDifferences();
         PersistentBitSet.DifferenceCollector conflicted = base.eventIndexes.collectDifferences();
         EventMarks inputMarks = base.marks;
         // Oldest first, so that each rebuild can start from the states that the one before cached.
         for (int i = elements.length - 1; i > 0; i--) {
             RoomState other = statesAfter.apply(elements[i]);
             conflicted.addSet(other.eventIndexes);
+            disputed.addSet(other.marks.canceled());
             inputMarks = inputMarks.addMarks(other.marks);
         }
         work.addOperations(elements.length + 3L, 300);
@@ -43,28 +44,36 @@ final class RankedResolver {
 
         Int2ObjectMap<IntArrayList> candidatesByKey = new Int2ObjectOpenHashMap<>();
         conflicted.toList().forEach(index -> addCandidate(index, candidatesByKey));
-        BitSet unconflicted = new BitSet();
+        // An event that only some inputs have canceled may be live again, although no input holds it.
+        IntArrayList disputedIndexes = disputed.toList();
+        work.addOperations(disputedIndexes.size(), 20);
+        disputedIndexes.forEach(index -> {
+            StateEvent held = base.getByKeyIndex(graph.getKeyIndex(index));
+            if (held != null && !candidatesByKey.containsKey(graph.getKeyIndex(index))) {
+                addCandidate(held.index, candidatesByKey);
+            }
+        });
+        BitSet fixedEvents = new BitSet();
         for (int slot = 0; slot < region.size(); slot++) {
             int index = region.getIndex(slot);
             int keyIndex = graph.getKeyIndex(index);
             if (candidatesByKey.containsKey(keyIndex) || base.getByKeyIndex(keyIndex) == null) {
                 addCandidate(index, candidatesByKey);
             } else if (base.eventIndexes.contains(index)) {
-                unconflicted.set(slot);
+                fixedEvents.set(slot);
             }
         }
-        IntArrayList joinRules = candidatesByKey.getOrDefault(
-                StateKeyTable.JOIN_RULES_INDEX,
-                IntArrayList.of(AuthGraph.getIndex(base.getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX))));
         Verdicts verdicts = new RankedReplay(
                         graph,
                         region,
                         causalOrder,
                         inputMarks,
                         statesAfter,
-                        current -> winners.selectWinner(joinRules, current),
+                        (keyIndex, current) -> candidatesByKey.containsKey(keyIndex)
+                                ? winners.selectWinner(candidatesByKey.get(keyIndex), current)
+                                : AuthGraph.getIndex(base.getByKeyIndex(keyIndex)),
                         work)
-                .replayEvents(unconflicted);
+                .replayEvents(fixedEvents);
 
         IntArrayList toggledIndexes = new IntArrayList();
         for (Int2ObjectMap.Entry<IntArrayList> entry : candidatesByKey.int2ObjectEntrySet()) {

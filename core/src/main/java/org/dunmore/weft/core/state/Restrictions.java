@@ -136,26 +136,36 @@ final class Restrictions {
 
     /** Returns the level that the sender of {@code event} needs under the power levels before it. */
     static long computeNeed(StateEvent event) {
+        StateChange.Kind kind = event.change.kind();
+        if (kind == StateChange.Kind.POWER_LEVELS || kind == StateChange.Kind.SERVER_SEAL) {
+            return event.getSenderLevel();
+        }
         PowerLevels levels = event.getLevelsBefore();
+        long threshold = computeThreshold(event, levels);
+        return hasTarget(event) ? Math.max(threshold, levels.getUserLevel(event.change.target()) + 1) : threshold;
+    }
+
+    /** Returns the greatest threshold of {@code event} under {@code levels}. */
+    static long computeThreshold(StateEvent event, PowerLevels levels) {
         return switch (event.change.kind()) {
-            case POWER_LEVELS, SERVER_SEAL -> event.getSenderLevel();
-            case MEMBER, USER_SEAL -> computeMemberNeed(event, levels);
-            case JOIN_RULES, OTHER -> levels.getRequiredLevel(event.getType(), true);
+            case MEMBER -> isOwnMembership(event) ? Long.MIN_VALUE : computeMemberThreshold(event, levels);
+            case USER_SEAL, SERVER_SEAL -> levels.getBanLevel();
+            case POWER_LEVELS, JOIN_RULES, OTHER -> levels.getRequiredLevel(event.getType(), true);
             default -> Long.MIN_VALUE;
         };
     }
 
-    private static long computeMemberNeed(StateEvent event, PowerLevels levels) {
-        if (isOwnMembership(event)) {
-            return Long.MIN_VALUE;
-        }
-        if (event.getMembership() == Membership.INVITE) {
-            return levels.getInviteLevel();
-        }
-        long threshold = event.getMembership() != Membership.LEAVE
-                ? levels.getBanLevel()
-                : Math.max(levels.getKickLevel(), replacesBan(event) ? levels.getBanLevel() : Long.MIN_VALUE);
-        return Math.max(threshold, levels.getUserLevel(event.change.target()) + 1);
+    private static long computeMemberThreshold(StateEvent event, PowerLevels levels) {
+        return switch (event.getMembership()) {
+            case INVITE -> levels.getInviteLevel();
+            case LEAVE -> Math.max(levels.getKickLevel(), replacesBan(event) ? levels.getBanLevel() : Long.MIN_VALUE);
+            default -> levels.getBanLevel();
+        };
+    }
+
+    /** Returns whether the sender of {@code event} must exceed the level of a user or of a server. */
+    static boolean hasTarget(StateEvent event) {
+        return event.change.isSeal() || (event.change.kind() == StateChange.Kind.MEMBER && event.change.isPowerEvent());
     }
 
     static boolean isOwnMembership(StateEvent event) {

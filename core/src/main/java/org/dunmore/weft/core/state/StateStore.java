@@ -11,6 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +97,25 @@ final class StateStore {
             return null;
         }
         work.addOperations(elements.length, 20);
-        StateEvent event = getStateAfter(elements[0]).getByKeyIndex(keyIndex);
+        RoomState base = getStateAfter(elements[0]);
+        StateEvent event = base.getByKeyIndex(keyIndex);
+        PersistentBitSet.DifferenceCollector disputed = null;
         for (int i = 1; i < elements.length; i++) {
-            if (event == null || !getStateAfter(elements[i]).eventIndexes.contains(event.index)) {
+            RoomState other = getStateAfter(elements[i]);
+            if (event == null || !other.eventIndexes.contains(event.index)) {
                 return null;
             }
+            if (!other.marks.equals(base.marks)) {
+                disputed = disputed == null ? base.marks.canceled().collectDifferences() : disputed;
+                disputed.addSet(other.marks.canceled());
+            }
         }
-        return event;
+        return disputed != null && hasEventOfKey(disputed.toList(), keyIndex) ? null : event;
+    }
+
+    private boolean hasEventOfKey(IntArrayList indexes, int keyIndex) {
+        work.addOperations(indexes.size() + graph.size() / 64, 5);
+        return indexes.intStream().anyMatch(index -> graph.getKeyIndex(index) == keyIndex);
     }
 
     /** Records the state after the new {@code event}, and the delta of the state before it. */
