@@ -40,9 +40,12 @@ final class LevelLineage {
         }
     }
 
-    /** Returns the newest of these events that is concurrent with {@code event}, or null. */
+    /**
+     * Returns the newest of these events that is no descendant of {@code event}. Returns null if there is none, or it is
+     * {@code event} or in the lineage of the power levels before that.
+     */
     @Nullable
-    StateEvent findNewestConcurrent(StateEvent event) {
+    StateEvent findOverridingLevels(StateEvent event) {
         int low = 0;
         int high = events.size();
         while (low < high) {
@@ -59,31 +62,28 @@ final class LevelLineage {
         }
         StateEvent newest = events.get(low);
         StateEvent own = graph.findEvent(graph.getAuthIndex(event.index, POWER_LEVELS_ROLE));
-        boolean isInPast = newest.index == event.index
-                || (own != null && own.hasInLineage(newest))
-                || causalOrder.isAncestor(newest.index, event.index);
-        return isInPast ? null : newest;
+        return newest.index == event.index || (own != null && own.hasInLineage(newest)) ? null : newest;
     }
 
-    /** Returns whether the power levels event {@code concurrent} denies the sender of {@code event} the level for it. */
-    boolean forbidsEvent(StateEvent concurrent, StateEvent event) {
-        PowerLevels levels = concurrent.change.powerLevels();
+    /** Returns whether the power levels event {@code overriding} denies the sender of {@code event} the level for it. */
+    boolean forbidsEvent(StateEvent overriding, StateEvent event) {
+        PowerLevels levels = overriding.change.powerLevels();
         long level = levels.getUserLevel(event.change.sender());
         return level < Restrictions.computeNeed(event)
                 || level < Restrictions.computeThreshold(event, levels)
-                || (Restrictions.hasTarget(event) && needsLostDemotion(concurrent, event, level));
+                || (Restrictions.hasTarget(event) && needsLostDemotion(overriding, event, level));
     }
 
-    private boolean needsLostDemotion(StateEvent concurrent, StateEvent event, long level) {
+    private boolean needsLostDemotion(StateEvent overriding, StateEvent event, long level) {
         StateEvent own = graph.findEvent(graph.getAuthIndex(event.index, POWER_LEVELS_ROLE));
-        int sharedLength = EventOrder.countSharedLineage(concurrent, own);
+        int sharedLength = EventOrder.countSharedLineage(overriding, own);
         // Without lost levels the need has decided, which saves the search of two tables for a seal of a server.
         if (sharedLength == StateEvent.getLineageLength(own)) {
             return false;
         }
-        int shared = sharedLength == 0 ? NONE : concurrent.findInLineage(sharedLength).index;
+        int shared = sharedLength == 0 ? NONE : overriding.findInLineage(sharedLength).index;
         return !exceedsTarget(level, event, graph.getPowerLevels(shared))
-                && !exceedsTarget(level, event, concurrent.change.powerLevels());
+                && !exceedsTarget(level, event, overriding.change.powerLevels());
     }
 
     private boolean exceedsTarget(long level, StateEvent event, PowerLevels levels) {

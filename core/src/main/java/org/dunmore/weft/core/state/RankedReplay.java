@@ -152,10 +152,10 @@ final class RankedReplay {
                     continue;
                 }
                 StateEvent event = region.getEvent(slot);
-                StateEvent concurrent = lineage.findNewestConcurrent(event);
-                if (concurrent != null && !concurrent.getSender().equals(event.getSender())) {
-                    verdicts.lowerRank(slot, concurrent.change.powerLevels().getUserLevel(event.change.sender()));
-                    if (!protectedEvents.get(slot) && lineage.forbidsEvent(concurrent, event)) {
+                StateEvent overriding = lineage.findOverridingLevels(event);
+                if (overriding != null && !overriding.getSender().equals(event.getSender())) {
+                    verdicts.lowerRank(slot, overriding.change.powerLevels().getUserLevel(event.change.sender()));
+                    if (!protectedEvents.get(slot) && lineage.forbidsEvent(overriding, event)) {
                         verdicts.canceled.set(slot);
                     }
                 }
