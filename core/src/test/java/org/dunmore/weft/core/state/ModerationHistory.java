@@ -10,12 +10,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.store.MemoryStore;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A random split with heavy moderation: two or three sides, partial heals, and a third of the timestamps wrong. */
 final class ModerationHistory {
@@ -30,8 +33,11 @@ final class ModerationHistory {
 
     final List<Node> nodes = new ArrayList<>();
     final RoomState resolvedState;
+    final RoomVersion version;
 
     private final Random random;
+    private final boolean editsDefaults;
+    private final List<EventBody> bodies = new ArrayList<>();
     private final StateGraph graph = new StateGraph(new MemoryStore(), 1);
 
     /** An accepted state event. {@code past} holds the indexes of its ancestors. */
@@ -93,6 +99,13 @@ final class ModerationHistory {
     }
 
     ModerationHistory(RoomVersion version, int seed, int sideCount) {
+        this(version, seed, sideCount, false);
+    }
+
+    /** @param editsDefaults whether power levels also change {@code users_default} and thresholds, and remove entries */
+    ModerationHistory(RoomVersion version, int seed, int sideCount, boolean editsDefaults) {
+        this.version = version;
+        this.editsDefaults = editsDefaults;
         random = new Random(seed * 7919L + 1);
         BitSet base = createRoom(version);
         BitSet[] sides = new BitSet[sideCount];
@@ -117,6 +130,11 @@ final class ModerationHistory {
 
     /** Has {@code sender} try {@code count} random events, each of which cites one or two random events. */
     void appendForks(String sender, int count) {
+        appendForks(sender, count, _ -> true);
+    }
+
+    /** Omits the events that {@code filter} rejects. */
+    void appendForks(String sender, int count, Predicate<EventBody> filter) {
         for (int i = 0; i < count; i++) {
             BitSet past = new BitSet();
             random.ints(1 + random.nextInt(2), SETUP_EVENT_COUNT - 1, nodes.size())
@@ -124,7 +142,10 @@ final class ModerationHistory {
                         past.or(nodes.get(index).past);
                         past.set(index);
                     });
-            appendIfAuthorized(past, generateBody(sender, graph.getState(mergePast(past))));
+            EventBody body = generateBody(sender, graph.getState(mergePast(past)));
+            if (filter.test(body)) {
+                appendIfAuthorized(past, body);
+            }
         }
     }
 
@@ -175,6 +196,9 @@ final class ModerationHistory {
             case 6 -> createBody(sender, "m.room.topic", random.nextBoolean() ? "" : sender, "{}");
             case 7 -> generateJoinRule(sender);
             case 8, 9, 10 -> {
+                if (editsDefaults) {
+                    yield generateLevelEdit(sender, target, state);
+                }
                 long[] levels = USERS.stream()
                         .mapToLong(state.getPowerLevels()::getUserLevel)
                         .toArray();
@@ -195,6 +219,20 @@ final class ModerationHistory {
             case 12 -> createMemberBody(sender, sender, sender.equals(CREATOR) ? "join" : "leave");
             default -> createMemberBody(sender, sender, "join");
         };
+    }
+
+    private EventBody generateLevelEdit(String sender, String target, RoomState state) {
+        byte[] current =
+                bodies.get(state.get(EventTypes.POWER_LEVELS, "").getPosition()).content();
+        ObjectNode content = (ObjectNode) Json.MAPPER.readTree(current);
+        long level = LEVELS[random.nextInt(LEVELS.length)];
+        switch (random.nextInt(8)) {
+            case 0, 1 -> content.put("users_default", level);
+            case 2 -> content.put(List.of("ban", "kick", "state_default").get(random.nextInt(3)), level);
+            case 3, 4 -> content.withObjectProperty("users").remove(target);
+            default -> content.withObjectProperty("users").put(target, level);
+        }
+        return createBody(sender, EventTypes.POWER_LEVELS, "", content.toString());
     }
 
     private EventBody generateJoinRule(String sender) {
@@ -219,6 +257,7 @@ final class ModerationHistory {
             boolean isSealInForce = body.type().equals(EventTypes.SEAL) && body.content().length > "{}".length();
             nodes.add(new Node(
                     graph.getEvent(nodes.size()), graph.getState(frontier), (BitSet) past.clone(), isSealInForce));
+            bodies.add(body);
             past.set(nodes.size() - 1);
         }
     }

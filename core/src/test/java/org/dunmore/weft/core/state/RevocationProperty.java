@@ -14,6 +14,7 @@ import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.JoinRule;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.ModerationHistory.Node;
 
@@ -33,7 +34,7 @@ final class RevocationProperty {
         KEPT_DEPENDENT_CHANGE
     }
 
-    /** Why a revocation may itself be canceled, so that nothing is required of it. */
+    /** Why a revocation may itself be canceled, so that nothing is required of it. Version 12 has only the first four. */
     enum Exemption {
         /** A concurrent event revokes its sender, or an invite, join, join rule or promotion that its sender needs. */
         SENDER_REVOKED,
@@ -45,6 +46,8 @@ final class RevocationProperty {
         LEVELS_REVOKED,
         /** Its sender, or their inviter, joined uninvited while a higher user, or any after their removal, closed the room, and that join is canceled. */
         SENDER_EXCLUDED,
+        /** It needs power levels that lost their key, and concurrent ones in the resolved lineage forbid it. */
+        LEVELS_LOST,
         /** Its target had lowered their own level, and concurrently acts at a former level of at least its rank. It must still hold. */
         TARGET_SELF_LOWERED
     }
@@ -111,12 +114,13 @@ final class RevocationProperty {
 
     /** A concurrent kick can win the key against such an unban, and is then no descendant of the ban. */
     private boolean isUnbanned(Node ban) {
-        return nodes.stream()
-                .anyMatch(node -> node.hasSameKey(ban)
-                        && node.event.getMembership() == Membership.LEAVE
-                        && node.descendsFrom(ban)
-                        && !isCanceled(node.event)
-                        && StateEvent.getMembershipOrNone(node.event.getReplacedEvent()) == Membership.BAN);
+        return isRanked()
+                && nodes.stream()
+                        .anyMatch(node -> node.hasSameKey(ban)
+                                && node.event.getMembership() == Membership.LEAVE
+                                && node.descendsFrom(ban)
+                                && !isCanceled(node.event)
+                                && StateEvent.getMembershipOrNone(node.event.getReplacedEvent()) == Membership.BAN);
     }
 
     /** A dependent change of a user above the revocation's rank may stay, or a moderator could remove an administrator. */
@@ -195,7 +199,7 @@ final class RevocationProperty {
     /** Returns the latest event of the auth event's lineage that nothing can cancel, and the uncanceled later ones. */
     private List<StateEvent> listCandidates(Node node, String type, String stateKey, Set<Node> canceled) {
         Node own = history.findNode(node.before.get(type, stateKey));
-        while (own != null && (canceled.contains(own) || isContested(own))) {
+        while (own != null && (canceled.contains(own) || isContested(own) || isCanceledBan(own))) {
             own = history.findNode(own.event.getReplacedEvent());
         }
         List<StateEvent> candidates = new ArrayList<>();
@@ -233,6 +237,15 @@ final class RevocationProperty {
         if (needsContestedLevels(revocation)) {
             return Exemption.LEVELS_REVOKED;
         }
+        if (!isRanked()) {
+            return null;
+        }
+        if (isExcluded(revocation.before.get(EventTypes.MEMBER, revocation.event.getSender()))) {
+            return Exemption.SENDER_EXCLUDED;
+        }
+        if (needsLostLevels(revocation)) {
+            return Exemption.LEVELS_LOST;
+        }
         if (streamLevels(revocation)
                 .filter(levels -> levels.event.getSender().equals(target) && levels.compareLevel(target) < 0)
                 .anyMatch(levels -> nodes.stream()
@@ -241,9 +254,34 @@ final class RevocationProperty {
                                 && node.getRank() >= rank))) {
             return Exemption.TARGET_SELF_LOWERED;
         }
-        return isExcluded(revocation.before.get(EventTypes.MEMBER, revocation.event.getSender()))
-                ? Exemption.SENDER_EXCLUDED
-                : null;
+        return null;
+    }
+
+    private boolean isRanked() {
+        return history.version == RoomVersion.WEFT_1;
+    }
+
+    private boolean needsLostLevels(Node node) {
+        StateEvent resolved = history.resolvedState.get(EventTypes.POWER_LEVELS, "");
+        return streamLevels(node)
+                        .anyMatch(levels -> !resolved.hasInLineage(levels.event)
+                                && isForbidden(node, levels.before.getPowerLevels()))
+                && nodes.stream()
+                        .anyMatch(levels -> resolved.hasInLineage(levels.event)
+                                && levels.isConcurrent(node)
+                                && isForbidden(node, levels.event.change.powerLevels()));
+    }
+
+    private static boolean isForbidden(Node node, PowerLevels levels) {
+        Membership target = node.before.getMembership(node.event.change.target());
+        return AuthRules.findStateViolation(
+                        node.event.change, levels, StateEvent.getJoinRule(null), Membership.JOIN, target)
+                != null;
+    }
+
+    /** An event that follows the unban of such a ban does not depend on the unban. */
+    private boolean isCanceledBan(Node node) {
+        return node.event.getMembership() == Membership.BAN && isCanceled(node.event);
     }
 
     private boolean isCanceled(StateEvent event) {
@@ -269,16 +307,8 @@ final class RevocationProperty {
     }
 
     private boolean needsContestedLevels(Node node) {
-        Membership target = node.before.getMembership(node.event.change.target());
         return streamLevels(node)
-                .anyMatch(levels -> isContested(levels)
-                        && AuthRules.findStateViolation(
-                                        node.event.change,
-                                        levels.before.getPowerLevels(),
-                                        StateEvent.getJoinRule(null),
-                                        Membership.JOIN,
-                                        target)
-                                != null);
+                .anyMatch(levels -> isContested(levels) && isForbidden(node, levels.before.getPowerLevels()));
     }
 
     private boolean isContested(Node node) {

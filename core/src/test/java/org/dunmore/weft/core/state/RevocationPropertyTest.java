@@ -14,6 +14,7 @@ import org.dunmore.weft.core.state.RevocationProperty.Violation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The {@link RevocationProperty} for the replays alone, without the repairs that servers write. */
@@ -81,21 +82,28 @@ class RevocationPropertyTest {
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedToFail("about one split in 6,000 keeps a change of a revoked user, or one that depends on it")
-    void rankedReplayCancelsChangesOnRareSeeds() {
-        assertThat(IntStream.of(8294, 10_333, 15_620, 37_533, 46_093)
-                        .mapToObj(seed -> new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2))
-                        .flatMap(history -> RevocationProperty.checkHistory(history).stream())
-                        .filter(result -> result.exemption() == null)
-                        .flatMap(result -> result.violations().stream()))
-                .doesNotContain(Violation.KEPT_CHANGE_OF_TARGET, Violation.KEPT_DEPENDENT_CHANGE);
+    @ParameterizedTest
+    @ValueSource(ints = {8294, 15_620, 37_533, 40_642, 44_277, 46_093, 50_291, 57_191})
+    void rankedReplayCancelsChangesOnSeed(int seed) {
+        assertChangesAreCanceled(seed);
     }
 
     @Test
-    @ExpectedToFail("in about one room in 5,000, a fork makes the replay decide an old conflict again")
+    @ExpectedToFail("a demotion cancels no change under a concurrent promotion to the level of its sender")
+    void rankedReplayCancelsChangesOnRareSeeds() {
+        IntStream.of(10_333, 48_293).forEach(RevocationPropertyTest::assertChangesAreCanceled);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {11_991, 30_834, 31_947, 37_043, 43_093, 45_351, 51_555, 51_741, 58_423})
+    void rankedReplayIgnoresTheForksOfABannedUserOnSeed(int seed) {
+        assertThat(changesStateAfterBan(seed)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("in about one room in 20,000, a fork makes the replay decide an old conflict again")
     void rankedReplayIgnoresTheForksOfABannedUserOnRareSeeds() {
-        assertThat(IntStream.of(11_991, 30_834, 31_947).filter(RevocationPropertyTest::changesStateAfterBan))
+        assertThat(IntStream.of(33_065, 40_816, 43_615).filter(RevocationPropertyTest::changesStateAfterBan))
                 .as("failing seeds")
                 .isEmpty();
     }
@@ -134,6 +142,15 @@ class RevocationPropertyTest {
     @ExpectedToFail("the causal replay decides a power event before the invite and the join that it needs")
     void cancelsDependentChanges() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.KEPT_DEPENDENT_CHANGE);
+    }
+
+    private static void assertChangesAreCanceled(int seed) {
+        assertThat(
+                        RevocationProperty.checkHistory(new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2))
+                                .stream()
+                                .filter(result -> result.exemption() == null)
+                                .flatMap(result -> result.violations().stream()))
+                .doesNotContain(Violation.KEPT_CHANGE_OF_TARGET, Violation.KEPT_DEPENDENT_CHANGE);
     }
 
     private static boolean changesStateAfterBan(int seed) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,7 +129,6 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
-    @ExpectedToFail("a promotion that lost its key stays live, and no later event is a demotion")
     void promotionThatLostItsKeyGivesNoPowerOnAFork() {
         setLevel(northAdmin, bystander, 100);
         TestServer hostile = north.forkServer();
@@ -142,7 +142,32 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
-    @ExpectedToFail("a key that all inputs map to one event keeps it, although a canceled event of it is live again")
+    void promotionThatLostItsKeyAuthorizesNoRedaction() {
+        EventId reportId = creator.sendText(room, "report");
+        exchangeEvents();
+        setLevel(northAdmin, bystander, 100);
+        TestServer hostile = north.forkServer();
+        setLevel(creator, member, 10);
+        exchangeEvents();
+        hostile.getUser("bystander").redactEvent(room, reportId);
+        west.pullFrom(hostile, room);
+
+        assertThat(eastAdmin.readTexts(room)).contains("report");
+    }
+
+    @Test
+    void repeatsABanThatNeededALostDemotion() {
+        setLevel(northAdmin, eastAdmin, 0);
+        east.pullFrom(north, room);
+        moderator.setMembership(room, eastAdmin, "ban");
+        setLevel(creator, bystander, 10);
+        settleServers();
+
+        assertThat(getLevel(eastAdmin)).isZero();
+        assertThat(getMembership(eastAdmin)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
     void banReturnsWhenTheDemotionOfItsSenderIsCanceledInALaterHeal() {
         creator.setMembership(room, northAdmin, "ban");
         setLevel(northAdmin, moderator, 0);

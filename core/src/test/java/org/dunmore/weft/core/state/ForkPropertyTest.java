@@ -1,0 +1,68 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.core.state.ModerationHistory.USERS;
+
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.ModerationHistory.Node;
+import org.junit.jupiter.api.Test;
+
+/** Properties of the ranked replay that need no exemption for a revocation, on random splits. */
+class ForkPropertyTest {
+    private static final int SEED_COUNT = Integer.getInteger("weft.revocation.seeds", 2000);
+
+    @Test
+    void forksGiveNoRightThatTheCurrentLevelsDeny() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(ForkPropertyTest::keepsForkWithoutLevel))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
+    void stateOmitsNoLiveEventThatFollowsTheEventOfItsKey() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(ForkPropertyTest::omitsLiveEvent))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    static boolean keepsForkWithoutLevel(int seed) {
+        ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2, true);
+        PowerLevels levels = history.resolvedState.getPowerLevels();
+        int forkIndex = history.nodes.size();
+        USERS.stream()
+                .filter(userId -> levels.getUserLevel(userId) < levels.getRequiredLevel(EventTypes.POWER_LEVELS, true))
+                .filter(userId -> history.nodes.stream().noneMatch(node -> isUnboundChange(node, userId)))
+                .toList()
+                .forEach(userId -> history.appendForks(userId, 12, ForkPropertyTest::needsLevel));
+        RoomState state = history.resolveAllEvents();
+        return history.nodes.stream()
+                .skip(forkIndex)
+                .map(node -> node.event)
+                .anyMatch(event -> state.eventIndexes.contains(event.index)
+                        && levels.getUserLevel(event.getSender()) < Restrictions.computeThreshold(event, levels));
+    }
+
+    /** Only a higher user's demotion binds. Through {@code users_default}, a level can also rise above that of the sender. */
+    private static boolean isUnboundChange(Node node, String userId) {
+        return node.compareLevel(userId) < 0
+                ? node.before.getPowerLevels().getUserLevel(userId) >= node.getRank()
+                : node.compareLevel(userId) > 0 && node.getLevelAfter(userId) > node.getRank();
+    }
+
+    private static boolean needsLevel(EventBody body) {
+        return !body.type().equals(EventTypes.MEMBER) || !body.sender().equals(body.stateKey());
+    }
+
+    static boolean omitsLiveEvent(int seed) {
+        ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 3);
+        return history.nodes.stream().anyMatch(node -> {
+            Node current = history.findResolvedNode(node);
+            return !history.resolvedState.marks.canceled().contains(node.event.index)
+                    && (current == null || (!node.equals(current) && node.event.hasInLineage(current.event)));
+        });
+    }
+}

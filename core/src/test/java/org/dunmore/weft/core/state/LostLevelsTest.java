@@ -1,0 +1,173 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.core.state.TestEvents.createBody;
+import static org.dunmore.weft.core.state.TestRoom.CREATOR;
+
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Rights that end in the ranked replay without a demotion, and events that a later merge makes live again. */
+class LostLevelsTest {
+    private static final String ADMIN = "@admin:north";
+    private static final String PEER = "@peer:south";
+    private static final String MODERATOR = "@mod:west";
+    private static final String USER = "@user:east";
+    private static final String TARGET = "@target:home";
+    private static final String TOPIC = "m.room.topic";
+    private static final String LEVELS =
+            "{'users':{'@admin:north':100,'@peer:south':100,'@mod:west':50,'@target:home':-1}}";
+
+    private final TestRoom room =
+            TestRoom.createPublicRoom(RoomVersion.WEFT_1, Event.CURRENT_FORMAT, ADMIN, PEER, MODERATOR, USER, TARGET);
+    private final int base = room.setPowerLevels(LEVELS);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'users':{'@user:east':100}}", "{'users_default':100}", "{'ban':0}"})
+    void lostLevelsAuthorizeNoBan(String edit) {
+        int lost = setLevels(base, ADMIN, edit);
+        int winner = setLevels(base, CREATOR, "{}");
+
+        assertThat(resolveBranches(winner, banUser(lost, USER, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.JOIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'state_default':0}", "{'events':{'m.room.topic':0}}"})
+    void lostThresholdAuthorizesNoTopic(String edit) {
+        int lost = setLevels(base, ADMIN, edit);
+
+        assertThat(resolveBranches(setLevels(base, CREATOR, "{}"), setTopic(lost, USER))
+                        .get(TOPIC, ""))
+                .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user:@admin:north", "server:north"})
+    void lostDemotionAuthorizesNoSealOfItsTarget(String stateKey) {
+        setLevels(base, ADMIN, "{'users':{'@admin:north':0}}");
+        int sealed = room.acceptEvent(createBody(MODERATOR, EventTypes.SEAL, stateKey, "{'sealed':true}"));
+
+        assertThat(resolveBranches(setLevels(base, CREATOR, "{}"), sealed).get(EventTypes.SEAL, stateKey))
+                .isNull();
+    }
+
+    @Test
+    void keepsABanThatNeedsNoLostLevels() {
+        int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
+        int winner = setLevels(base, CREATOR, "{}");
+
+        assertThat(resolveBranches(winner, banUser(lost, MODERATOR, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void keepsABanUnderAPromotionThatWins() {
+        int promoted = setLevels(base, CREATOR, "{'users':{'@user:east':50}}");
+        int lost = setLevels(base, ADMIN, "{}");
+
+        assertThat(resolveBranches(lost, banUser(promoted, USER, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void userCannotRestoreAPromotionThatLostToAnEqualRank() {
+        String promotion = "{'users':{'@user:east':100}}";
+        int lost = setLevels(base, ADMIN, promotion);
+        int winner = setLevels(base, PEER, "{}");
+        RoomState state = resolveBranches(winner, banUser(setLevels(lost, USER, promotion), USER, TARGET));
+
+        assertThat(state.getPowerLevels().getUserLevel(USER)).isZero();
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void lowerDefaultBindsAUserWhoseEqualEntryWasRemoved() {
+        int listed = setLevels(base, CREATOR, "{'users_default':50,'users':{'@user:east':50}}");
+        int lowered = setLevels(setLevels(listed, CREATOR, "{'users_default':50}"), CREATOR, "{}");
+
+        assertThat(resolveBranches(lowered, banUser(listed, USER, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void ownDemotionOnAForkCancelsNoBan() {
+        int banned = banUser(base, MODERATOR, TARGET);
+
+        assertThat(resolveBranches(banned, setLevels(base, MODERATOR, "{'users':{'@mod:west':0}}"))
+                        .getMembership(TARGET))
+                .isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void rejectsAMessageAfterARevivedBanWithoutAnEarlierResolution() {
+        int demoted = setLevels(base, ADMIN, "{'users':{'@mod:west':0}}");
+        int partlyHealed = setTopic(room.mergeBranches(demoted, banUser(base, MODERATOR, TARGET)), PEER);
+        room.mergeBranches(partlyHealed, banUser(base, CREATOR, ADMIN));
+
+        assertThat(room.findViolation(createBody(TARGET, EventTypes.MESSAGE, null, "{}")))
+                .isNotNull();
+        assertThat(room.getState().getMembership(TARGET)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void oldForkAppliesNoBanThatWasCanceledBeforeAJoin() {
+        String newcomer = "@new:east";
+        int healed = room.mergeBranches(banUser(base, MODERATOR, newcomer), banUser(base, PEER, MODERATOR));
+        room.setMembership(ADMIN, newcomer, "invite");
+        int joined = room.setMembership(newcomer, newcomer, "join");
+        int adminBanned = banUser(healed, CREATOR, ADMIN);
+
+        assertThat(resolveBranches(joined, adminBanned, setTopic(base, PEER)).getMembership(newcomer))
+                .isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void resolvesManyLostLevelsInLinearWork() {
+        int eventCount = Integer.getInteger("weft.state.events", 4000);
+        int[] tips = new int[eventCount + 1];
+        tips[0] = base;
+        IntStream.range(0, eventCount).forEach(index -> {
+            int lost = setLevels(tips[0], ADMIN, "{'users':{'@user:east':50}}");
+            tips[index + 1] = banUser(lost, USER, TARGET);
+            tips[0] = setLevels(tips[0], CREATOR, "{}");
+        });
+        room.mergeBranches(tips);
+        long workBefore = room.graph.getWorkCount();
+
+        assertThat(room.getState().getMembership(TARGET)).isEqualTo(Membership.JOIN);
+        assertThat(room.graph.getWorkCount() - workBefore).isLessThan(10L * room.graph.graph.size());
+    }
+
+    /** Writes {@link #LEVELS} with the properties and the entries of {@code edit}. */
+    private int setLevels(int frontier, String sender, String edit) {
+        ObjectNode content = Json.MAPPER
+                .readerForUpdating(Json.MAPPER.readTree(LEVELS.replace('\'', '"')))
+                .readValue(edit.replace('\'', '"'));
+        room.frontier = frontier;
+        return room.acceptEvent(createBody(sender, EventTypes.POWER_LEVELS, "", content.toString()));
+    }
+
+    private int banUser(int frontier, String sender, String target) {
+        room.frontier = frontier;
+        return room.setMembership(sender, target, "ban");
+    }
+
+    private int setTopic(int frontier, String sender) {
+        room.frontier = frontier;
+        return room.acceptEvent(createBody(sender, TOPIC, "", "{}"));
+    }
+
+    private RoomState resolveBranches(int... frontiers) {
+        room.mergeBranches(frontiers);
+        return room.getState();
+    }
+}
