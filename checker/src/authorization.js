@@ -124,7 +124,11 @@ export class AuthorizationRules {
 
   /** @param {string} stateKey @param {number} senderLevel @param {Content | undefined} levels */
   #authorizeSeal(stateKey, senderLevel, levels) {
-    if (senderLevel < (levels?.ban ?? 50)) return false;
+    return senderLevel >= (levels?.ban ?? 50) && this.exceedsSealTarget(stateKey, senderLevel, levels);
+  }
+
+  /** Rules 2 to 4 for seals. @param {string} stateKey @param {number} senderLevel @param {Content | undefined} levels */
+  exceedsSealTarget(stateKey, senderLevel, levels) {
     const target = stateKey.slice(stateKey.indexOf(":") + 1);
     if (stateKey.startsWith("user:")) return isUserId(target) && senderLevel > this.getUserLevel(levels, target);
     if (!stateKey.startsWith("server:") || !isServerName(target)) return false;

@@ -3,7 +3,7 @@ import { appendToList } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";
 import { addBits, hasBit, removeBits, uniteBits, visitDifferences } from "./persistent-array.js";
-import { findRegion } from "./replay-region.js";
+import { findDisputedKeys, findRegion } from "./replay-region.js";
 import { getMembership, getStrength, isIncrease, isOwnMemberEvent, isRemoval, isRestricting } from "./restrictions.js";
 import { hasEmptyKey } from "./state.js";
 
@@ -16,9 +16,11 @@ const MAX_HEADS = 16;
 const compareNumbers = (first, second) => Number(first > second) - Number(first < second);
 
 /** @param {StateEvent} event @param {StateEvent} other */
+const isConcurrent = (event, other) => event !== other && !event.hasAncestor(other) && !other.hasAncestor(event);
+
+/** @param {StateEvent} event @param {StateEvent} other */
 function ignoresEvent(event, other) {
-  const isConcurrent = event !== other && !event.hasAncestor(other) && !other.hasAncestor(event);
-  return isConcurrent || hasBit(event.stateAfter.canceled, other.ordinal);
+  return isConcurrent(event, other) || hasBit(event.stateAfter.canceled, other.ordinal);
 }
 
 /** The distinct events that are no ancestor of another. @param {StateEvent[]} events */
@@ -56,6 +58,7 @@ export class RankedReplay {
     this.inputs = frontierEvents.map((event) => event.stateAfter);
     const canceled = this.inputs.map((state) => state.canceled).reduce(uniteBits);
     this.region = findRegion(table, frontierEvents, canceled);
+    this.disputedKeys = findDisputedKeys(table, this.inputs);
     this.canceledOutside = removeBits(
       canceled,
       this.region.map((event) => event.ordinal),
@@ -70,7 +73,7 @@ export class RankedReplay {
       this.#runRound(pending, round > LAST_SEPARATE_ROUND);
       pending = pending.filter((event) => !this.#canceled.has(event) && !this.#effective.has(event));
     }
-    const keyIndexes = new Set(this.#regionByKey.keys());
+    const keyIndexes = new Set([...this.#regionByKey.keys(), ...this.disputedKeys]);
     for (const { entries } of this.inputs) {
       visitDifferences(this.inputs[0].entries, entries, (keyIndex) => keyIndexes.add(keyIndex));
     }
@@ -126,11 +129,12 @@ export class RankedReplay {
       }
     }
 
-    const joinRulesKey = this.table.getKeyIndex(JOIN_RULES, "");
-    const joinRulesInRegion = new Set(this.#regionByKey.get(joinRulesKey));
-    const joinRuleList = this.#listLiveLineage(this.#findWinner(joinRulesKey)).filter((event) =>
-      joinRulesInRegion.has(event),
-    );
+    const levelList = this.#listWinningLineage(POWER_LEVELS).filter((event) => active.has(event));
+    for (const event of this.region) {
+      if (this.#isLive(event) && this.#getRank(event) <= roundRank) this.#applyWinningLevels(event, levelList);
+    }
+
+    const joinRuleList = this.#listWinningLineage(JOIN_RULES);
     for (const event of this.region) {
       if (this.#isLive(event) && !this.#passesAuthorization(event, joinRuleList, active, roundRank)) {
         this.#cancelEvent(event);
@@ -138,7 +142,23 @@ export class RankedReplay {
     }
   }
 
-  /** Step 4 of a sweep. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
+  /** The live events of the region in the lineage of a key's winner, newest first. @param {string} type */
+  #listWinningLineage(type) {
+    const keyIndex = this.table.getKeyIndex(type, "");
+    const eventsInRegion = new Set(this.#regionByKey.get(keyIndex));
+    return this.#listLiveLineage(this.#findWinner(keyIndex)).filter((event) => eventsInRegion.has(event));
+  }
+
+  /** Step 4 of a sweep. @param {StateEvent} event @param {StateEvent[]} levelList */
+  #applyWinningLevels(event, levelList) {
+    const levelsEvent = levelList.find((other) => !other.hasAncestor(event));
+    if (!levelsEvent || levelsEvent.sender === event.sender || !isConcurrent(event, levelsEvent)) return;
+    const level = this.restrictions.rules.getUserLevel(levelsEvent.content, event.sender);
+    this.#lowerRank(event, level);
+    if (this.restrictions.withholdsRight(levelsEvent, event, level)) this.#cancelEvent(event);
+  }
+
+  /** Step 5 of a sweep. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
   #passesAuthorization(event, joinRuleList, active, roundRank) {
     const { rules } = this.restrictions;
     let isSenderAmbiguous = false;
@@ -194,18 +214,20 @@ export class RankedReplay {
 
   /** Returns undefined if the key is absent, and null if the replacement is ambiguous. @param {StateEvent} event @param {StateEvent} authEvent */
   #findReplacement(event, authEvent) {
+    let oldestCanceled = authEvent;
+    while (oldestCanceled.replaced && !this.#isLive(oldestCanceled.replaced)) oldestCanceled = oldestCanceled.replaced;
     const ancestors = (this.#regionByKey.get(authEvent.keyIndex) ?? []).filter(
-      (other) => event.hasAncestor(other) && this.#isLive(other),
+      (other) => event.hasAncestor(other) && !oldestCanceled.hasAncestor(other) && this.#isLive(other),
     );
-    const heads = listHeads([this.#findFirstLive(authEvent) ?? [], ancestors].flat());
+    const heads = listHeads([oldestCanceled.replaced ?? [], ancestors].flat());
     if (heads.length > MAX_HEADS) return null;
     return selectGreatest(heads, authEvent.type === MEMBER ? getStrength : (other) => this.#getRank(other));
   }
 
   /** @param {number} keyIndex */
   #findWinner(keyIndex) {
-    const unconflicted = this.#findUnconflicted(keyIndex);
-    if (unconflicted) return unconflicted;
+    const fixedEvent = this.#findFixedEvent(keyIndex);
+    if (fixedEvent) return fixedEvent;
     const candidates = [
       ...(this.#regionByKey.get(keyIndex) ?? []),
       ...this.inputs.map((state) => this.table.getEvent(state, keyIndex)),
@@ -222,6 +244,7 @@ export class RankedReplay {
       .sort(
         (left, right) =>
           compareNumbers(this.#getRank(right), this.#getRank(left)) ||
+          (isLevels ? left.lineageLength - right.lineageLength : 0) ||
           countDemotion(right) - countDemotion(left) ||
           compareEvents(right, left),
       )
@@ -231,7 +254,8 @@ export class RankedReplay {
   }
 
   /** @param {number} keyIndex */
-  #findUnconflicted(keyIndex) {
+  #findFixedEvent(keyIndex) {
+    if (this.disputedKeys.has(keyIndex)) return undefined;
     const event = this.table.getEvent(this.inputs[0], keyIndex);
     return this.inputs.every((state) => this.table.getEvent(state, keyIndex) === event) ? event : undefined;
   }
@@ -259,7 +283,7 @@ export class RankedReplay {
 
   /** @param {StateEvent} event */
   #cancelEvent(event) {
-    if (!this.#effective.has(event) && this.#findUnconflicted(event.keyIndex) !== event) this.#canceled.add(event);
+    if (!this.#effective.has(event) && this.#findFixedEvent(event.keyIndex) !== event) this.#canceled.add(event);
   }
 
   /** @param {StateEvent} event */

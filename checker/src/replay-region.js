@@ -5,6 +5,16 @@ import { addBits, hasBit, intersectBits, listBits, uniteBits } from "./persisten
 /** @typedef {import("./persistent-array.js").PersistentArray} PersistentArray */
 
 /**
+ * Returns the indexes of the keys of the events that are canceled in some inputs but not all.
+ * @param {import("./state.js").StateEventTable} table @param {import("./state.js").State[]} inputs
+ */
+export function findDisputedKeys(table, inputs) {
+  const sets = inputs.map((state) => state.canceled);
+  const ordinals = listBits(sets.reduce(uniteBits), sets.reduce(intersectBits));
+  return new Set(ordinals.map((ordinal) => table.events[ordinal].keyIndex));
+}
+
+/**
  * Returns the events of the region, ancestors first.
  * @param {import("./state.js").StateEventTable} table @param {StateEvent[]} frontierEvents
  * @param {PersistentArray} canceled The ordinals of the events that are canceled in some input.

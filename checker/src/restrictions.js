@@ -147,6 +147,23 @@ export class Restrictions {
     );
   }
 
+  /** The conditions of step 4 of a sweep. @param {StateEvent} levelsEvent @param {StateEvent} event @param {number} level */
+  withholdsRight(levelsEvent, event, level) {
+    if (isOwnMemberEvent(event)) return false;
+    const levels = levelsEvent.content;
+    const thresholds = listThresholds(event).map((name) => getThreshold(levels, name));
+    if (hasRequiredLevel(event)) thresholds.push(getRequiredLevel(levels, event.type));
+    if (level < Math.max(this.getNeed(event), ...thresholds)) return true;
+    const hasTarget = event.type === SEAL || findTargetUser(event) !== undefined;
+    if (!hasTarget || !event.levelsEvent || levelsEvent.hasInLineage(event.levelsEvent)) return false;
+    const sharedEvent = event.levelsEvent.skipLineage((other) => !levelsEvent.hasInLineage(other));
+    return ![levels, sharedEvent?.content].some((content) =>
+      event.type === SEAL
+        ? this.rules.exceedsSealTarget(event.stateKey, level, content)
+        : level > this.rules.getUserLevel(content, event.stateKey),
+    );
+  }
+
   /** @param {StateEvent} levelsEvent @param {StateEvent} event */
   #listTargetChanges(levelsEvent, event) {
     const target = findTargetUser(event);

@@ -4,6 +4,7 @@ import { CausalReplay } from "./causal-replay.js";
 import { parseValidContent } from "./content.js";
 import { addBits, hasBit, uniteBits } from "./persistent-array.js";
 import { RankedReplay } from "./ranked-replay.js";
+import { findDisputedKeys } from "./replay-region.js";
 import { Restrictions } from "./restrictions.js";
 import { EMPTY_STATE, StateEventTable } from "./state.js";
 import { resolveStates } from "./state-resolution.js";
@@ -120,13 +121,18 @@ export class StateGraph {
     return frontier.state;
   }
 
-  /** Resolves the frontier only if the key is not unconflicted. @param {Frontier} frontier @param {string} type @param {string} stateKey */
+  /** Resolves the frontier only if the key is conflicted or, in the ranked replay, not fixed. @param {Frontier} frontier @param {string} type @param {string} stateKey */
   getStateEvent(frontier, type, stateKey) {
     const keyIndex = this.table.getKeyIndex(type, stateKey);
     if (keyIndex === 0) return undefined;
     if (frontier.state === undefined && !requiresFullReplay(frontier)) {
-      const first = this.table.getEvent(frontier.events[0].stateAfter, keyIndex);
-      if (first && frontier.events.every((event) => this.table.getEvent(event.stateAfter, keyIndex) === first)) {
+      const inputs = frontier.events.map((event) => event.stateAfter);
+      const first = this.table.getEvent(inputs[0], keyIndex);
+      if (
+        first &&
+        inputs.every((state) => this.table.getEvent(state, keyIndex) === first) &&
+        !findDisputedKeys(this.table, inputs).has(keyIndex)
+      ) {
         return first;
       }
     }
