@@ -15,4 +15,12 @@ Banning a departed user cancels the fork's changes. Two remedies without a new f
 - Denying a joined server by the order of arrival. Honest users who joined through a restored server would be members who silently receive nothing.
 - An automatic kick. It would act in the name of a user who never asked for it, and the history is readable before it.
 
-The [ranked replay](revocation-replay.md) leaves this open too, because the same graph results from a leave on a restored server.
+**No rule of a replay can close it.** Two runs give the same events, with the same parents. M and N are users of one server, and the room is private.
+
+| Run | Steps |
+|---|---|
+| Hostile | M leaves, and the creator writes a message. The server then signs M's invite of N and N's join on the state before the leave |
+| Honest | In a split, M invites N, who joins, and these events reach a third server. M's server is restored from an older backup and reaches the creator. M leaves, and the creator writes a message. The split heals |
+
+The hostile server can choose the honest run's timestamps. A rule that removes N in the first run removes an honest member in the second, which is the [earlier bug](bug-leave-after-restore-evicts-members.md),
+and lets any member remove their invitees with a [backdated leave](bug-backdated-leave-evicts-members.md). The present outcome is visible, and a ban of M undoes it.

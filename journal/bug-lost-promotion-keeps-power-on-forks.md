@@ -1,11 +1,21 @@
-# A promotion that lost its key keeps its power on forks (open)
+# A promotion that lost its key kept its power on forks
 
-Found by the tester of the ranked replay; version 12 does not have it. A promotion loses to a higher user's concurrent power levels, so the user has level 0 in every current state.
-Their hostile server later forks from the promotion, and its bans and join rules stand. A hostile administrator can prepare that on purpose, also through `users_default`.
+Found by the tester of the ranked replay; version 12 does not have it. A promotion lost to a higher user's concurrent power levels, so the user had level 0 in every current state.
+Their hostile server later forked from the promotion, and its bans and join rules stood. The same held for `users_default`, a lower threshold, a demotion of a ban's target, and an entry that was removed while it equaled a default that was lowered later.
 
-**Cause.** An event is authorized by its own auth events unless they are canceled. A loser stays live, and no later event is a demotion, because the level is already 0.
+**Cause.** An event was authorized by its own auth events unless they were canceled, and only an explicit change restricted. A loser stays live, and no later event is a demotion, because the level is already 0.
 
-No fix was tried. One way: power levels also have the changes from each live power levels event that is in their past, outside their lineage, and not yet superseded. It changes the rules, so it must precede a release.
-The tester also read a like gap: an entry is removed while it equals `users_default`, and the default is lowered later.
+**Fix.** Step 4 of a sweep checks each event against the newest winning power levels that do not follow it (`LevelLineage`). Between equal ranks the shorter lineage now wins,
+or a user with a lost promotion to that rank could win the key with one later edit. Redactions of other servers' events needed no change: rule 4.3 of docs/history.md reads the winning lineage.
 
-**Test.** `RankedMergeTest.promotionThatLostItsKeyGivesNoPowerOnAFork`, expected to fail.
+**Why honest changes under a lost promotion are canceled too.** Take a promotion P, a ban B by its user that cites only P, and the creator's concurrent levels W. In one run B is written during the split.
+In another, a hostile server signs B a year after the heal, in a room that has had no state event since. Both give the frontier {B, W}, and the signer chooses the timestamp.
+Sparing B until a higher user's next state event was rejected for that reason: it leaves the bug in every quiet room. Changes that the winning levels permit survive.
+
+**Tried.** Applying only levels that are concurrent with the event let a fork evade them by citing them while they still lost (1 of 100,000 seeds).
+
+**Cost.** A ban or kick that needs a lost demotion of its target is canceled until servers have repaired both: about 70 of 100,000 heavily moderated splits. With the new order of equal ranks, 4,905 such splits lose a demotion until its repair, against 4,474.
+A sweep makes one more pass, with a binary search for each event.
+
+**Tests.** `LostLevelsTest`, `RankedMergeTest.promotionThatLostItsKeyGivesNoPowerOnAFork`, and `ForkPropertyTest.forksGiveNoRightThatTheCurrentLevelsDeny`, which failed on 526 of 50,000 seeds and now fails on 1 of 100,000 (from seed 1,000,000).
+In that one the demoter's join depends on the target's concurrent join rule. The earlier properties forked only for banned users, and never changed a default.

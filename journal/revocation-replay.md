@@ -64,6 +64,30 @@ A dependent change of a user above the revocation's rank may stay. Three were ad
 - A ban does not count as lost if a live unban follows it and a concurrent kick then wins the key.
 
 The tester of the replay found all three wider than their reasons. They were narrowed as above after the counts of this file were taken.
+A fourth came with the fix of [lost promotions](bug-lost-promotion-keeps-power-on-forks.md): the revocation needs power levels that lost their key, and the winning ones forbid it. Version 12 has none of the four.
+
+| Exemption | Why it stays |
+|---|---|
+| Excluded sender | Otherwise a user of a lower level could join a closed room on a fork, and remove its members |
+| Self-lowered target | If an own demotion canceled concurrent changes, a backdated one would undo any of its user's bans and invites |
+| Unban and kick | The ban was lifted, and either winner gives the membership `leave` |
+| Lost levels | A hostile fork gives the same graph |
+
+## Rare failures
+
+The tester found 22 failing seeds among the first 60,000.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 37533, 40642, 44277, 50291, 57191 | The target acted under power levels that lost their key | Fixed |
+| 15620 | A moderator kicked an administrator under that user's lost self-demotion | The kick is canceled |
+| 8294, 46093 | The property took a join for dependent on an unban, although the ban was canceled too | The property is corrected |
+| 10333, 48293 | An equal user concurrently promoted the target to the demoter's level, and that promotion won. A demotion binds only lower users | Open by design |
+| Nine with a banned user's forks | The [stepwise heal](bug-stepwise-heal-drops-live-ban.md), or lost levels | Fixed |
+| 33065, 40816, 43615 | The fork makes the replay decide an old conflict again: a change that all inputs held is no longer protected, or a rank is lowered only inside the region | Open. No event of the banned user stays |
+
+On 100,000 seeds that were not used for the rules (from 2,000,000), 9 lose a ban, 2 a kick, 7 keep a change of the target and 4 a dependent one. A banned user's forks change the state in 6, against 33 before.
+Six of the lost bans and kicks were read. In each, the target's promotion lost its key, its later lowering was canceled with it, and the removal then read the promotion. A repair is due for such a removal.
 
 ## Cost
 
