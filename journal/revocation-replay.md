@@ -79,11 +79,11 @@ The tester found 22 failing seeds among the first 60,000.
 
 | Seeds | Cause | Now |
 |---|---|---|
-| 37533, 40642, 44277, 50291, 57191 | The target acted under power levels that lost their key | Fixed |
+| 37533, 40642, 44277, 50291, 57191 | The change or the revocation needed power levels that lost their key | Fixed |
 | 15620 | A moderator kicked an administrator under that user's lost self-demotion | The kick is canceled |
 | 8294, 46093 | The property took a join for dependent on an unban, although the ban was canceled too | The property is corrected |
 | 10333, 48293 | An equal user concurrently promoted the target to the demoter's level, and that promotion won. A demotion binds only lower users | Open by design |
-| Nine with a banned user's forks | The [stepwise heal](bug-stepwise-heal-drops-live-ban.md), or lost levels | Fixed |
+| Nine with a banned user's forks | Not read singly. They pass with the fixes of the [stepwise heal](bug-stepwise-heal-drops-live-ban.md) and of lost levels | Fixed |
 | 33065, 40816, 43615 | The fork makes the replay decide an old conflict again: a change that all inputs held is no longer protected, or a rank is lowered only inside the region | Open. No event of the banned user stays |
 
 On 100,000 seeds that were not used for the rules (from 2,000,000), 9 lose a ban, 2 a kick, 7 keep a change of the target and 4 a dependent one. A banned user's forks change the state in 6, against 33 before.

@@ -51,8 +51,7 @@ final class LiveAncestors {
         }
         ValuedEventSet events = eventsByKey.get(graph.getKeyIndex(authIndex));
         int fallback = verdicts.skipCanceledEvents(authIndex);
-        // The ancestors of this event had lost to the fallback, or were canceled, before any canceled event took the
-        // key.
+        // In the state before this event, its ancestors with the key had lost to the fallback or were canceled.
         StateEvent oldestCanceled =
                 graph.getEvent(authIndex).findInLineage(StateEvent.getLineageLength(graph.findEvent(fallback)) + 1);
         List<StateEvent> heads =
