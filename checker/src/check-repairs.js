@@ -14,6 +14,7 @@ import { includesEvent } from "./state-graph.js";
 /** @typedef {import("./room.js").Room} Room */
 /** @typedef {import("./state.js").StateEvent} StateEvent */
 /** @typedef {import("./revocations.js").Revocations} Revocations */
+/** @typedef {(type: string, stateKey: string) => StateEvent | undefined} Lookup */
 /**
  * What a revocation takes from one target.
  * @typedef {object} Restriction
@@ -169,6 +170,8 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
     const { getValue, demotedUser } = restriction;
     if (getValue(repair) >= getValue(repair.replaced)) continue;
     if (isContested(revocation)) return "acts for a sender with a concurrent revocation";
+    const lapses = listLapses(room, createLookupBefore(room, repair), restriction);
+    if (lapses.some((results) => results.length > 0 && !results.includes(false))) return "repeats a lapsed revocation";
     const lifts = listLifts(room, restriction, pastEvents).filter((lift) => getValue(lift) > getValue(repair));
     if (lifts.some((lift) => !hasRevokedSource(room, revocations, repair, lift, demotedUser))) {
       return "undoes an unban, a rejoin or a promotion that follows the revocation";
@@ -179,16 +182,53 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
     : undefined;
 }
 
-/** Whether the final state authorizes the sender to repeat the revocation. @param {import("./replica.js").Replica} replica @param {Restriction} restriction */
-function isRepeatable({ room: { stateGraph }, frontier }, { revocation, getValue, demotedUser }) {
-  /** @type {import("./authorization.js").StateLookup} */
-  const lookup = (type, stateKey) => stateGraph.getStateEvent(frontier, type, stateKey)?.content;
-  const levels = lookup(POWER_LEVELS, "");
+/** Whether a state authorizes the sender to repeat the revocation. @param {Room} room @param {Lookup} lookup @param {Restriction} restriction */
+function isRepeatable({ stateGraph }, lookup, { revocation, getValue, demotedUser }) {
+  const levels = lookup(POWER_LEVELS, "")?.content;
   const content =
     demotedUser === undefined
       ? revocation.content
       : { ...levels, users: { ...levels?.users, [demotedUser]: getValue(revocation) } };
-  return stateGraph.rules?.authorizeEvent({ ...revocation, content }, lookup);
+  return stateGraph.rules?.authorizeEvent({ ...revocation, content }, (type, key) => lookup(type, key)?.content);
+}
+
+/** @param {Room} room @param {StateEvent} event @returns {Lookup} */
+function createLookupBefore({ stateGraph: { table } }, event) {
+  return (type, stateKey) => {
+    const keyIndex = table.getKeyIndex(type, stateKey);
+    return keyIndex === event.keyIndex ? event.replaced : table.getEvent(event.stateAfter, keyIndex);
+  };
+}
+
+/**
+ * For the sender's level and membership in a state, tells for each event that gave back the right to repeat a
+ * revocation whether it lets the revocation lapse.
+ * @param {Room} room @param {Lookup} lookup @param {Restriction} restriction @returns {boolean[][]}
+ */
+function listLapses(room, lookup, restriction) {
+  const { revocation, getValue } = restriction;
+  const memberEvent = lookup(MEMBER, revocation.sender);
+  return [lookup(POWER_LEVELS, ""), memberEvent].map((current) => {
+    /** @param {StateEvent} event */
+    const hadRight = (event) => {
+      if (event.type === MEMBER) return event.replaced?.content.membership === "join";
+      const before = createLookupBefore(room, event);
+      /** @type {Lookup} */
+      const asMember = (type, key) => (type === MEMBER && key === revocation.sender ? memberEvent : before(type, key));
+      return isRepeatable(room, asMember, restriction);
+    };
+    const laterEvents = [];
+    for (let event = current; event?.hasAncestor(revocation); event = event.replaced) laterEvents.push(event);
+    const hadRights = laterEvents.map(hadRight);
+    if (hadRights.at(-1)) return [];
+    return laterEvents
+      .filter((_, index) => !hadRights[index] && (index === 0 || hadRights[index - 1]))
+      .map(
+        (grant) =>
+          findRepairedId(room, grant) === undefined &&
+          getValue(createLookupBefore(room, grant)(revocation.type, revocation.stateKey)) > getValue(revocation),
+      );
+  });
 }
 
 /**
@@ -232,7 +272,11 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
     const isLive =
       isKeptByReplay(room, revocation) &&
       !hasBit(room.stateGraph.getState(replica.frontier).canceled, revocation.ordinal);
-    if (!isLive && !isRepeatable(replica, restriction)) continue;
+    /** @type {Lookup} */
+    const lookup = (type, stateKey) => room.stateGraph.getStateEvent(replica.frontier, type, stateKey);
+    const isDue =
+      isRepeatable(room, lookup, restriction) && !listLapses(room, lookup, restriction).flat().includes(true);
+    if (!isLive && !isDue) continue;
     const { demotedUser } = restriction;
     const isRemoval = demotedUser !== undefined && revocation.content.users?.[demotedUser] === undefined;
     if (isRemoval && getValue(current) <= (current?.content.users_default ?? 0)) continue;

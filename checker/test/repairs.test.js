@@ -194,3 +194,21 @@ for (const [name, changeContent] of Object.entries(UNEXPLAINED_CHANGES)) {
     assert.deepEqual(checks, ["invalid_repair"]);
   });
 }
+
+test("invalid_repair: a canceled ban lapses when its target is demoted after the heal", async () => {
+  for (const isRepaired of [false, true]) {
+    const builder = new RoomBuilder(2);
+    const setup = builder.addSetup(CREATOR, LEVELS, [ADMINISTRATOR, MODERATOR, MEMBER], RANKED_VERSION);
+    const ban = builder.addMember(MODERATOR, MEMBER, "ban");
+    const promotion = setLevels(builder, CREATOR, { [MEMBER]: 50 }, { cites: [setup.at(-1)] });
+    builder.addMerge(1, [setLevels(builder, CREATOR, {}, { cites: [ban, promotion] })]);
+    if (isRepaired) addRepair(builder, ban, promotion);
+    const record = createEmptyRecord(builder);
+    record.exports["0-1"] = builder.createExport();
+    const { violation_counts: counts } = await withRunDirectory(record, checkRun);
+    assert.deepEqual(
+      [counts.verdict, counts.revocation_lost, counts.invalid_repair],
+      [undefined, undefined, isRepaired ? 1 : undefined],
+    );
+  }
+});

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.view;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +11,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
@@ -86,8 +89,44 @@ final class LocalRevocation {
                 .entrySet()
                 .removeIf(entry -> state.getMembership(revocation.getSender()) != Membership.JOIN
                         || !kind.hasLevel(state, revocation, entry.getKey(), entry.getValue())
-                        || !kind.canWriteValue(room, revocation, entry.getValue()));
+                        || !kind.canWriteValue(room, revocation, entry.getValue())
+                        || hasLapsed(state, entry.getKey(), entry.getValue()));
         return permittedValues;
+    }
+
+    /** Returns whether the sender may set {@code value} only because of a change by a user who saw the revocation lost. */
+    private boolean hasLapsed(RoomState state, String target, long value) {
+        String sender = revocation.getSender();
+        return Stream.of(
+                        findLaterGrant(
+                                state.get(EventTypes.POWER_LEVELS, ""),
+                                before -> kind.hasLevel(before, revocation, target, value)),
+                        findLaterGrant(
+                                state.get(EventTypes.MEMBER, sender),
+                                before -> before.getMembership(sender) == Membership.JOIN))
+                .filter(grant ->
+                        grant != null && view.getRevocations().getRepairEvents().findRevocationId(grant) == null)
+                .map(grant -> getStateBefore(grant).get(revocation.getType(), revocation.getStateKey()))
+                .anyMatch(event -> kind.getValue(room, event, target) > value);
+    }
+
+    /**
+     * Of the revocation's descendants in the lineage of {@code current}, returns one that gave the sender a right that the
+     * state before the oldest of them lacks. Returns null if that state has the right, or without such descendants.
+     */
+    private @Nullable StateEvent findLaterGrant(@Nullable StateEvent current, Predicate<RoomState> hasRight) {
+        Predicate<@Nullable StateEvent> isLater = event -> event != null && descendsFrom(event, revocation);
+        if (current == null || !isLater.test(current)) {
+            return null;
+        }
+        StateEvent oldest = requireNonNull(current.skipInLineage(event -> isLater.test(event.getReplacedEvent())));
+        return hasRight.test(getStateBefore(oldest))
+                ? null
+                : current.skipInLineage(event -> isLater.test(event) && hasRight.test(getStateBefore(event)));
+    }
+
+    private RoomState getStateBefore(StateEvent event) {
+        return room.getStateGraph().getState(event.getFrontierBefore());
     }
 
     /**
