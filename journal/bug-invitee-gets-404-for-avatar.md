@@ -1,7 +1,13 @@
-# An invitee gets 404 for the room's avatar (open)
+# An invitee gets 404 for the room's avatar
 
-Left by the fix for [later members](bug-room-avatar-404-for-later-members.md). The invite in `/sync` has the avatar's URI, and its download gives 404, for local and remote invitees.
+Left by the fix for [later members](bug-room-avatar-404-for-later-members.md). The invite in `/sync` has the avatar's URI, and its download gave 404.
 
-**Cause.** An invite gives no right to a file. No fix was tried.
+**Cause.** An invite gave no right to a file.
 
-**Tests.** `MediaTest.localInviteeGetsTheAvatarBeforeJoining` and `remoteInviteeGetsTheAvatarBeforeJoining`, expected to fail.
+**Fix.** An invitee whose server holds the room may read the files that its current avatar cites.
+
+**Open** for a server without a member. Requests, rights and the choice of sources all need the citing event and the room's members, which an invite does not carry. A fetch without them would also let any inviter make a server download a file.
+
+**Tests.** `MediaTest.localInviteeGetsTheAvatarBeforeJoining`. `remoteInviteeGetsTheAvatarBeforeJoining` is expected to fail.
+
+**Cost.** None.

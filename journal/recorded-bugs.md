@@ -30,7 +30,6 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | A revoked key signs valid events | `UntrustedClaimTest.relayDeliversNoEventThatAKeySignedAfterItsRevocation` | A server that holds the revocation accepts the event from a relay |
 | Erased text on a server that has left | The expected failures of `ProofNoticeTest` | It keeps the text if it gets no [notice](bug-departed-server-keeps-erased-text.md) |
 | The holder count just after a cut | `HolderCountTest.countJustAfterACutIncludesTheWholeSide` | 3 of the 6 reachable holders |
-| Unread counts | `ClientDeviationTest.noticeIsNoNotification`, `mentionIsAHighlight` | A notice counts, and a mention is no highlight |
 
 ## Not reproduced
 

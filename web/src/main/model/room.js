@@ -136,7 +136,8 @@ export class Room {
     this.heroIds = update.summary?.["m.heroes"] ?? this.heroIds;
     this.timeline.addLiveEvents(events);
     this.late.addLiveEvents(events);
-    this.unread.applySync(events, update.unread_notifications?.notification_count);
+    const counts = update.unread_notifications;
+    this.unread.applySync(events, counts && counts.notification_count + (counts["org.dunmore.weft.notice_count"] ?? 0));
   }
 
   startMembersRequest() {

@@ -25,6 +25,7 @@ public final class LevelTable {
     static final int NOTIFICATIONS = 1;
     static final int USERS = 2;
 
+    private static final long DEFAULT_ROOM_MENTION_LEVEL = 50;
     private static final int SECTIONS_OFFSET = PROPERTY_COUNT * Long.BYTES;
     private static final int ENTRY_OFFSETS_OFFSET = SECTIONS_OFFSET + (USERS + 2) * Integer.BYTES;
 
@@ -81,6 +82,12 @@ public final class LevelTable {
     /** Returns the stored form, which the caller must not modify. */
     public byte[] getBytes() {
         return bytes;
+    }
+
+    /** Returns the level that a sender needs to notify the whole room. */
+    public long getRoomMentionLevel() {
+        long level = findLevel(NOTIFICATIONS, "room");
+        return level == ABSENT ? DEFAULT_ROOM_MENTION_LEVEL : level;
     }
 
     long getProperty(int propertyIndex) {

@@ -198,6 +198,15 @@ public final class StoredEvent {
         return hasFlag(MESSAGE_TYPE) && (skipToContent().readByte() & FLAT) != 0;
     }
 
+    /** Returns true only for a {@linkplain #isFlatMessage flat message} whose {@code msgtype} is {@code m.text}. */
+    public boolean isFlatText() {
+        return isFlatMessage() && getForm(skipToContent().readByte()) != ContentForm.VERBATIM;
+    }
+
+    private static ContentForm getForm(int contentFlags) {
+        return ContentForm.fromNumber(contentFlags & ~(CURRENT_FORMAT | ERASED | FLAT));
+    }
+
     public EventBody getBody() {
         return getPackedBody().toBody();
     }
@@ -209,7 +218,7 @@ public final class StoredEvent {
         String type = readType(reader);
         String stateKey = isState() ? reader.readTrustedString() : null;
         int contentFlags = reader.readByte();
-        ContentForm form = ContentForm.fromNumber(contentFlags & ~(CURRENT_FORMAT | ERASED | FLAT));
+        ContentForm form = getForm(contentFlags);
         Erasure erasure = (contentFlags & ERASED) != 0 ? Erasure.read(reader) : null;
         int textLength = reader.readVarint();
         byte[] buffer = data;

@@ -102,6 +102,7 @@ public enum Table {
     SEARCH_FILTERS(0x6C),
     OMITTED_EVENTS(0x70),
     ENDED_INVITES(0x71),
+    LOST_JOINS(0x76),
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -105,7 +106,7 @@ final class MediaRights {
         return index.streamRooms(id)
                 .flatMap(room -> {
                     ReadAccess access = views.apply(room).getAccess(userId);
-                    return access.canReadRoom()
+                    Stream<Citation> citations = access.canReadRoom()
                             ? index.streamCitations(
                                     id,
                                     room,
@@ -113,8 +114,19 @@ final class MediaRights {
                                     access.getEndPosition(),
                                     citation -> isReadable(citation, access) && isShown(citation))
                             : Stream.empty();
+                    return Stream.concat(citations, streamInviteCitations(id, room, access));
                 })
                 .toList();
+    }
+
+    /** Returns the citation by the room's avatar, which an invite shows, if the reader is invited. */
+    private Stream<Citation> streamInviteCitations(MediaId id, Room room, ReadAccess access) {
+        return Stream.ofNullable(
+                        access.getMembership() == Membership.INVITE
+                                ? room.getCurrentState().get("m.room.avatar", "")
+                                : null)
+                .map(avatar -> new Citation(id, room, avatar.getPosition()))
+                .filter(this::isShown);
     }
 
     /** Returns where the events that the reader may see can begin: at 0, at the room's avatar, and at their member events. */

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.room.Memberships;
+import org.dunmore.weft.server.client.timeline.LostJoins;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
@@ -79,9 +80,10 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         }
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
         addUnlistedUploads();
+        recordLostJoins(source);
         if (!continues) {
             restored.applyWrites(target -> Accounts.keepCurrentMemberships(
-                    source, () -> new RoomRegistry(source, identity, System::currentTimeMillis).getRooms(), target));
+                    source, () -> loadRooms(source).getRooms(), target));
             return formatWarning(
                     "the previous data does not continue the backup, so only its deactivations, revocations,"
                             + " erasure codes and uploads are kept");
@@ -90,6 +92,19 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                 ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
                 : formatWarning("accounts, logins, tokens, revocations and uploads are kept from the previous data, but"
                         + " that may itself have lost changes");
+    }
+
+    private void recordLostJoins(KeyValueStore source) {
+        try {
+            restored.applyWrites(target -> LostJoins.recordJoins(source, () -> loadRooms(source), target));
+        } catch (RuntimeException e) {
+            // A damaged room must not turn the report about the accounts into a warning.
+            LOG.warn("cannot read the rooms in {}; running clients may go on listing lost rooms", directory, e);
+        }
+    }
+
+    private RoomRegistry loadRooms(KeyValueStore store) {
+        return new RoomRegistry(store, identity, System::currentTimeMillis);
     }
 
     /** Where the sequence numbers of a format 5 backup leave the order open, the accounts must show it. */

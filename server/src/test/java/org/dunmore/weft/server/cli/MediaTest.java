@@ -94,13 +94,12 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail("an invite shows the avatar's URI, but gives no right to its file")
     void localInviteeGetsTheAvatarBeforeJoining() throws Exception {
         assertInviteeGetsAvatar("north");
     }
 
     @Test
-    @ExpectedToFail("an invite shows the avatar's URI, but gives no right to its file")
+    @ExpectedToFail("a server fetches a file only through a room that it has joined")
     void remoteInviteeGetsTheAvatarBeforeJoining() throws Exception {
         federation.addServer("south");
         assertInviteeGetsAvatar("south");
@@ -109,6 +108,8 @@ class MediaTest extends FederationFixture {
     private void assertInviteeGetsAvatar(String serverName) throws Exception {
         String uri = uploadFile(alice, CONTENT);
         alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.avatar", Map.of("url", uri));
+        String otherUri = uploadFile(alice, new byte[] {1});
+        citeFile(alice, roomId, otherUri);
         JsonClient carol = federation.registerUser(serverName, "carol");
         alice.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@carol:" + serverName));
         waitUntil(() -> carol.get("/sync").at("/rooms/invite").toString().contains(uri));
@@ -116,6 +117,9 @@ class MediaTest extends FederationFixture {
         assertThat(downloadFile(carol, uri).statusCode())
                 .as("avatar download status")
                 .isEqualTo(200);
+        assertThat(downloadFile(carol, otherUri).statusCode()).isEqualTo(404);
+        carol.sendRequest("POST", "/rooms/" + roomId + "/leave", Map.of());
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
     }
 
     @Test

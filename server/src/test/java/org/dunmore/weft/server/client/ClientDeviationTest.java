@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Small answers of the client API that are or were wrong. */
@@ -63,7 +62,6 @@ class ClientDeviationTest {
     }
 
     @Test
-    @ExpectedToFail("unread counts ignore the rule .m.rule.suppress_notices")
     void noticeIsNoNotification() {
         assertThat(getUnreadCounts("{'msgtype':'m.notice','body':'text'}")
                         .required("notification_count")
@@ -72,7 +70,6 @@ class ClientDeviationTest {
     }
 
     @Test
-    @ExpectedToFail("unread counts have no highlight_count")
     void mentionIsAHighlight() {
         String content = "{'msgtype':'m.text','body':'text','m.mentions':{'user_ids':['" + bo.id + "']}}";
 

@@ -132,7 +132,7 @@ class UserDataTest {
         assertThat(room.at("/unread_notifications/notification_count").intValue())
                 .isZero();
         assertThat(room.get("unread_thread_notifications").toString())
-                .isEqualTo("{\"" + rootIds.get(0) + "\":{\"notification_count\":1}}");
+                .isEqualTo("{\"" + rootIds.get(0) + "\":{\"notification_count\":1,\"highlight_count\":0}}");
 
         amal.post(receiptPath + replyIds.get(0), "{'thread_id':'" + rootIds.get(0) + "'}")
                 .assertOk();

@@ -2,15 +2,19 @@ package org.dunmore.weft.server.client.timeline;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** What unread counts and windows need of {@link #CAPACITY} consecutive events. All keys are offsets in the block. */
 final class MessageBlock {
     static final int CAPACITY = 1024;
     static final int KEEPS_UNREAD_FLAG = 1 << 30;
+    static final int ALL_USERS = 1 << 30;
 
     private static final int OVERHEAD_BYTES = 512;
     private static final int ENTRY_BYTES = 16;
@@ -20,6 +24,12 @@ final class MessageBlock {
 
     /** The messages that are shown with their content. */
     final BitSet messages = new BitSet(0);
+
+    /** The {@link #messages} that notify nobody. */
+    final BitSet notices = new BitSet(0);
+
+    /** Pairs of the offset of a message and the index of the state key of a local user whom it mentions, or {@link #ALL_USERS}. */
+    final IntList mentions = new IntArrayList(0);
 
     /** For each reply in a thread, the position of the thread's root. */
     final Int2IntMap threadRoots = new Int2IntOpenHashMap(0);
@@ -40,7 +50,8 @@ final class MessageBlock {
         this.sealHash = sealHash;
     }
 
-    static MessageBlock decode(byte[] bytes) {
+    /** Returns null for a block of data format 5 or earlier, which lacks the notices and mentions. */
+    static @Nullable MessageBlock decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         MessageBlock block = new MessageBlock(reader.readLong());
         block.length = CAPACITY;
@@ -50,7 +61,25 @@ final class MessageBlock {
                 map.put(reader.readVarint(), reader.readVarint());
             }
         }
+        if (reader.getRemaining() == 0) {
+            return null;
+        }
+        block.notices.or(BitSet.valueOf(reader.readSizedBytes(CAPACITY / Byte.SIZE, "notices")));
+        while (reader.getRemaining() > 0) {
+            block.mentions.add(reader.readVarint());
+        }
         return block;
+    }
+
+    /** Returns the offsets of the messages that mention the user whose state key has {@code userIndex}. */
+    BitSet findMentions(int userIndex) {
+        BitSet offsets = new BitSet(0);
+        for (int index = 0; index < mentions.size(); index += 2) {
+            if (mentions.getInt(index + 1) == userIndex || mentions.getInt(index + 1) == ALL_USERS) {
+                offsets.set(mentions.getInt(index));
+            }
+        }
+        return offsets;
     }
 
     /** Encodes a full block. */
@@ -61,11 +90,15 @@ final class MessageBlock {
                     map.int2IntEntrySet(),
                     (entry, _) -> writer.writeVarint(entry.getIntKey()).writeVarint(entry.getIntValue()));
         }
+        writer.writeSizedBytes(notices.toByteArray());
+        mentions.intStream().forEach(writer::writeVarint);
         return writer.toByteArray();
     }
 
     int estimateRetainedBytes() {
-        return OVERHEAD_BYTES + ENTRY_BYTES * (threadRoots.size() + localSenders.size() + redactionTargets.size());
+        return OVERHEAD_BYTES
+                + ENTRY_BYTES * (threadRoots.size() + localSenders.size() + redactionTargets.size())
+                + 2 * Integer.BYTES * mentions.size();
     }
 
     private List<Int2IntMap> listMaps() {

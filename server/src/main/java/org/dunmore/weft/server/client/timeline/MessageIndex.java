@@ -2,7 +2,12 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.SizedCache;
@@ -24,6 +29,8 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
 final class MessageIndex {
@@ -32,6 +39,9 @@ final class MessageIndex {
 
     private static final int CACHE_BYTES = 3 << 20;
     private static final int MAX_CONTENT_BYTES_PER_CALL = 1 << 20;
+
+    /** Further local users get no highlight from that message. */
+    private static final int MAX_MENTIONS_PER_MESSAGE = 64;
 
     private final KeyValueStore store;
     private final SizedCache<MessageBlock> cache;
@@ -182,7 +192,7 @@ final class MessageIndex {
         }
         boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
         // Nearly all of a gap takes this path, which copies no content.
-        if (!isLocal && block.sealHash == 0 && event.isFlatMessage() && !view.isRedactionTarget(event)) {
+        if (!isLocal && block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
             block.messages.set(block.length);
             return 0;
         }
@@ -206,11 +216,42 @@ final class MessageIndex {
         }
         if (shown.redaction() == null) {
             block.messages.set(block.length);
+            if (!event.isFlatText()) {
+                addNotifications(block, event, Contents.parseContent(body));
+            }
         }
         if (rootPosition != ReadMarker.MAIN_TIMELINE) {
             block.threadRoots.put(block.length, rootPosition);
         }
         return body.content().length;
+    }
+
+    /** Applies the predefined push rules for notices and mentions. */
+    private void addNotifications(MessageBlock block, StoredEvent event, ObjectNode content) {
+        if (content.path("msgtype").stringValue("").equals("m.notice")) {
+            block.notices.set(block.length);
+            return;
+        }
+        JsonNode mentions = content.path("m.mentions");
+        JsonNode userIds = mentions.path("user_ids");
+        IntStream userIndexes = mentions.path("room").booleanValue(false) && mayMentionRoom(event)
+                ? IntStream.of(MessageBlock.ALL_USERS)
+                : (userIds.isArray() ? userIds.valueStream() : Stream.<JsonNode>empty())
+                        .map(userId -> userId.stringValue(""))
+                        .filter(userId -> Identifiers.isUserOfServer(userId, serverName))
+                        .map(room.getStateGraph()::findUser)
+                        .filter(Objects::nonNull)
+                        .mapToInt(StateKey::index)
+                        .distinct()
+                        .limit(MAX_MENTIONS_PER_MESSAGE);
+        userIndexes.forEach(userIndex -> block.mentions.addAll(IntList.of(block.length, userIndex)));
+    }
+
+    private boolean mayMentionRoom(StoredEvent event) {
+        StateGraph graph = room.getStateGraph();
+        PowerLevels levels =
+                graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
+        return levels.getUserLevel(event.getSender()) >= levels.getTable().getRoomMentionLevel();
     }
 
     private int findTargetPosition(EventBody body) {

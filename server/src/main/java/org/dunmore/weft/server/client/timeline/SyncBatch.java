@@ -398,6 +398,11 @@ final class SyncBatch {
         if (since.hasUnknownInvites()) {
             readEndedRemoteInvites();
         }
+        if (since.kind() == SyncToken.Kind.ROLLED_BACK) {
+            registry.listDestroyedRooms(viewer.userId(), since).stream()
+                    .filter(roomId -> reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId))
+                    .forEach(this::closeRoom);
+        }
         endedInviteRoomIds.addAll(response.invites.getEndedRoomIds());
         for (RoomId roomId : endedInviteRoomIds) {
             if (reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId)) {

@@ -177,6 +177,13 @@ final class SyncRegistry {
         return context.gateway().getRecovery().mayLackEvents(roomId);
     }
 
+    /** Returns the rooms that the client of {@code token} may list as joined, and that a restore has destroyed. */
+    List<RoomId> listDestroyedRooms(String userId, SyncToken token) {
+        return LostJoins.listRoomIds(context.store(), userId, token.latestJoinTimestamp(), this::mayLackEvents).stream()
+                .filter(roomId -> context.rooms().findRoom(roomId) == null)
+                .toList();
+    }
+
     void handleAccountData(String userId, @Nullable RoomId roomId) {
         Room room = roomId == null ? null : context.rooms().findRoom(roomId);
         if (room != null && room.getStateGraph().namesUser(userId)) {

@@ -2,8 +2,9 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +26,7 @@ final class UnreadCount {
     private final long sealHash;
     private final int invalidationCount;
     private final int endPosition;
-    private final Int2IntMap countsByThreadRoot = new Int2IntOpenHashMap(1);
+    private final Int2ObjectMap<Counts> countsByThreadRoot = new Int2ObjectOpenHashMap<>(1);
 
     /** The messages below this position have been counted. */
     private int position;
@@ -37,6 +38,22 @@ final class UnreadCount {
     private int lastHiddenPosition;
 
     private int visibleEndPosition;
+
+    /** {@code messageCount} includes the notices and the highlights. */
+    private record Counts(int messageCount, int noticeCount, int highlightCount) {
+        static final Counts ZERO = new Counts(0, 0, 0);
+
+        Counts addCounts(Counts other) {
+            return new Counts(
+                    messageCount + other.messageCount,
+                    noticeCount + other.noticeCount,
+                    highlightCount + other.highlightCount);
+        }
+
+        Counts subtractCounts(Counts other) {
+            return addCounts(new Counts(-other.messageCount, -other.noticeCount, -other.highlightCount));
+        }
+    }
 
     /** Starts a count up to {@code endPosition} for a joined user. */
     UnreadCount(RoomReader reader, MessageIndex messages, int endPosition, @Nullable UnreadCount previous) {
@@ -87,26 +104,30 @@ final class UnreadCount {
     }
 
     void write(Room room, boolean listsThreads, JsonOutput output) {
-        int mainCount = 0;
-        for (int count : countsByThreadRoot.values()) {
-            mainCount += count;
+        List<Integer> listedRoots = !listsThreads
+                ? List.of()
+                : countsByThreadRoot
+                        .keySet()
+                        .intStream()
+                        .filter(threadRoot -> threadRoot != ReadMarker.MAIN_TIMELINE)
+                        .boxed()
+                        .sorted(Comparator.reverseOrder())
+                        .limit(MAX_LISTED_THREADS)
+                        .toList();
+        Counts mainCounts = Counts.ZERO;
+        for (Counts counts : countsByThreadRoot.values()) {
+            mainCounts = mainCounts.addCounts(counts);
         }
-        if (listsThreads && mainCount > countsByThreadRoot.get(ReadMarker.MAIN_TIMELINE)) {
+        if (!listedRoots.isEmpty()) {
             output.beginObject("unread_thread_notifications");
-            for (int threadRoot : countsByThreadRoot
-                    .keySet()
-                    .intStream()
-                    .filter(threadRoot -> threadRoot != ReadMarker.MAIN_TIMELINE)
-                    .boxed()
-                    .sorted(Comparator.reverseOrder())
-                    .limit(MAX_LISTED_THREADS)
-                    .toList()) {
-                writeCount(room.getEvent(threadRoot).getId().toString(), countsByThreadRoot.get(threadRoot), output);
-                mainCount -= countsByThreadRoot.get(threadRoot);
+            for (int threadRoot : listedRoots) {
+                Counts counts = requireNonNull(countsByThreadRoot.get(threadRoot));
+                writeCounts(room.getEvent(threadRoot).getId().toString(), counts, output);
+                mainCounts = mainCounts.subtractCounts(counts);
             }
             output.endObject();
         }
-        writeCount("unread_notifications", mainCount, output);
+        writeCounts("unread_notifications", mainCounts, output);
     }
 
     private void countBlock(RoomReader reader, MessageBlock block) {
@@ -118,6 +139,7 @@ final class UnreadCount {
                 .index();
         int flaggedIndex = userIndex | MessageBlock.KEEPS_UNREAD_FLAG;
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
+        BitSet mentions = block.findMentions(userIndex);
         boolean isVisible =
                 reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY
@@ -126,7 +148,10 @@ final class UnreadCount {
                 && block.threadRoots.isEmpty()
                 && !block.localSenders.containsValue(userIndex)
                 && !block.localSenders.containsValue(flaggedIndex)) {
-            countsByThreadRoot.mergeInt(ReadMarker.MAIN_TIMELINE, block.messages.cardinality(), Integer::sum);
+            countsByThreadRoot.merge(
+                    ReadMarker.MAIN_TIMELINE,
+                    new Counts(block.messages.cardinality(), block.notices.cardinality(), mentions.cardinality()),
+                    Counts::addCounts);
             position = blockEnd;
         }
         for (; position < blockEnd; position++) {
@@ -139,7 +164,10 @@ final class UnreadCount {
                     && block.messages.get(offset)
                     && !readRanges.isRead(position, threadRoot)) {
                 if (isVisible || reader.access().canSee(position)) {
-                    countsByThreadRoot.mergeInt(threadRoot, 1, Integer::sum);
+                    countsByThreadRoot.merge(
+                            threadRoot,
+                            new Counts(1, block.notices.get(offset) ? 1 : 0, mentions.get(offset) ? 1 : 0),
+                            Counts::addCounts);
                 } else {
                     lastHiddenPosition = Math.max(lastHiddenPosition, position);
                 }
@@ -162,7 +190,13 @@ final class UnreadCount {
                 : Stream.concat(markers.stream(), archivedMarkers.stream()).toList();
     }
 
-    private static void writeCount(String name, int count, JsonOutput output) {
-        output.beginObject(name).writeNumber("notification_count", count).endObject();
+    private static void writeCounts(String name, Counts counts, JsonOutput output) {
+        output.beginObject(name)
+                .writeNumber("notification_count", counts.messageCount - counts.noticeCount)
+                .writeNumber("highlight_count", counts.highlightCount);
+        if (counts.noticeCount > 0) {
+            output.writeNumber("org.dunmore.weft.notice_count", counts.noticeCount);
+        }
+        output.endObject();
     }
 }

@@ -63,8 +63,25 @@ class EndedMembershipTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a sync token names no joined rooms, so the server cannot name a room that it lost")
     void roomThatARestoreDestroyedEndsInTheLeaveSection() {
+        MemoryStore backup = west.copyStore();
+        SyncClient keptClient = new SyncClient(alice, room);
+        SyncClient client = new SyncClient(alice, alice.createRoom());
+        LostJoins.recordJoins(west.store, () -> west.rooms, backup);
+        west.restartServer(backup);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+        assertThat(alice.get("/sync?since=" + client.token).assertOk().at("/rooms/leave"))
+                .isEmpty();
+        assertThat(alice.get("/sync?since=" + keptClient.token).assertOk().at("/rooms/leave"))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a sync token names no joined rooms, so without the replaced data the server cannot name a lost room")
+    void roomThatALostDiskDestroyedEndsInTheLeaveSection() {
         MemoryStore backup = west.copyStore();
         SyncClient client = new SyncClient(alice, alice.createRoom());
         west.restartServer(backup);
