@@ -89,6 +89,7 @@ class CanceledLiftTest extends ThreeServerRoom {
         if (hasEntry) {
             setLevel(southAdmin, bystander, 0);
             north.pullFrom(south, room);
+            east.pullFrom(south, room);
         }
         creator.setMembership(room, northAdmin, "ban");
         overrideDemotion();
@@ -127,7 +128,7 @@ class CanceledLiftTest extends ThreeServerRoom {
         assertThat(getLevel(moderator)).isZero();
     }
 
-    /** Among demotions by users of one level, the later one wins in both room versions. */
+    /** Among demotions by users of one level that replace the same levels, the later one wins in both room versions. */
     private void overrideDemotion() {
         setLevel(eastAdmin, moderator, 0);
         north.wallMillis += 60_000;
