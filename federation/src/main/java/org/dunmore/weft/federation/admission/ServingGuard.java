@@ -22,7 +22,10 @@ public final class ServingGuard {
     /** The longest time from one transfer's start to the next, after a cut. It leaves half of P4's 60 s to the transfer. */
     private static final long MAX_CUT_INTERVAL_MILLIS = 30_000;
 
-    /** The same after a stream that lost at most {@link #MAX_LOSS_RATIO} times what it delivered. The room's size bounds those. */
+    /**
+     * The same after a stream that lost at most {@link #MAX_LOSS_RATIO} times what it delivered. The room's size bounds
+     * those. With a higher ratio the interval grows in proportion.
+     */
     private static final long MAX_PROGRESSING_CUT_INTERVAL_MILLIS = 8000;
 
     private static final int MAX_LOSS_RATIO = 8;
@@ -108,9 +111,10 @@ public final class ServingGuard {
         long lostBytes = Math.min(streamByteCount, wastedCount * sentByteCount / sentEventCount);
         long inFlightBytes = Math.min(lostBytes, IN_FLIGHT_BYTES + 2 * storedBytes);
         long intervalMillis = inFlightBytes * serverCount / (INITIAL_RATE >> cutCount);
-        long maxIntervalMillis = inFlightBytes <= MAX_LOSS_RATIO * storedBytes
-                ? MAX_PROGRESSING_CUT_INTERVAL_MILLIS
-                : MAX_CUT_INTERVAL_MILLIS;
+        long maxIntervalMillis = Math.clamp(
+                MAX_PROGRESSING_CUT_INTERVAL_MILLIS * inFlightBytes / Math.max(1, MAX_LOSS_RATIO * storedBytes),
+                MAX_PROGRESSING_CUT_INTERVAL_MILLIS,
+                MAX_CUT_INTERVAL_MILLIS);
         resumeMillis = Math.max(resumeMillis, startMillis + Math.min(intervalMillis, maxIntervalMillis));
         if (inFlightBytes > storedBytes) {
             cutByteCount = inFlightBytes;

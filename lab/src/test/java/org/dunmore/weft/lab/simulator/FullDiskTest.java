@@ -170,9 +170,9 @@ class FullDiskTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3200000, 150", "1000000, 300", "20000000, 300", "100000000, 20"})
-    void transferResumesAfterEachOfManyStorageOutages(long bitsPerSecond, int delayMillis) {
-        Simulation simulation = new Simulation(1, 2);
+    @CsvSource({"3200000, 150, 1", "1000000, 300, 1", "20000000, 300, 1", "20000000, 300, 2", "100000000, 20, 1"})
+    void transferResumesAfterEachOfManyStorageOutages(long bitsPerSecond, int delayMillis, long seed) {
+        Simulation simulation = new Simulation(seed, 2);
         simulation.disableEventChecks();
         simulation
                 .getNetwork()
