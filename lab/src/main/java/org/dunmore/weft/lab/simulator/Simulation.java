@@ -51,7 +51,7 @@ public final class Simulation {
     private final List<FrameListener> frameListeners = new ArrayList<>();
 
     private @Nullable Consumer<String> traceOutput;
-    private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "MATRIX_12"));
+    private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_1"));
 
     /** Creates servers that are not yet started, on one local network. */
     public Simulation(long seed, int serverCount) {

@@ -18,10 +18,10 @@ class RandomRunTest {
     }
 
     @Test
-    void keepsPromisesInRankedRooms() {
-        for (long seed = 1; seed <= 100; seed++) {
+    void keepsPromisesInRoomsOfVersion12() {
+        for (long seed = 1; seed <= 300; seed++) {
             RandomRun run = new RandomRun(seed);
-            run.getSimulation().setRoomVersion(RoomVersion.WEFT_1);
+            run.getSimulation().setRoomVersion(RoomVersion.MATRIX_12);
             assertThatCode(run::runSeed).as("seed %d", seed).doesNotThrowAnyException();
         }
     }
