@@ -79,7 +79,7 @@ final class NeighborSelector {
             } else if (candidate.getDistanceClass() < 0) {
                 planner.requestProbe(candidate, DialPriority.REQUIRED);
                 probeCount++;
-            } else if (!replica.isSuspended(candidate) && !(skipsOverdue && candidate.isOverdue())) {
+            } else if (!replica.isSuspended(candidate) && !(skipsOverdue && ParentSearch.isLate(candidate))) {
                 usable.add(candidate);
                 nearCount += candidate.isShared() || demotions.isDemoted(candidate, now) ? 0 : 1;
             }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.fanout;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +13,7 @@ import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.Ping;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a parent for a server that has none, or whose parent has fallen silent. */
@@ -52,6 +55,12 @@ final class ParentSearch {
     static boolean wasAliveAt(Peer peer, long millis) {
         Connection connection = peer.getConnection();
         return connection != null && connection.wasHeardSince(millis - 2 * POLL_MILLIS);
+    }
+
+    /** See {@link Connection#isLate}. */
+    static boolean isLate(Peer peer) {
+        Connection connection = peer.getConnection();
+        return connection != null && connection.isLate();
     }
 
     /** A pong does not wake the room, so a new search is polled often. */
@@ -115,16 +124,18 @@ final class ParentSearch {
                                         || selector.getNeighbors().contains(peer)))
                 .filter(peer -> !peer.equals(silentParent)
                         && !peer.isUnreachable()
-                        && !peer.isOverdue()
+                        && !isLate(peer)
                         && !demotions.isDemoted(peer, now))
                 .toList();
+        long unansweredMillis = requireNonNull(silentParent.getConnection()).getUnansweredSinceMillis();
         for (Peer option : options) {
-            if (wasAliveAt(option, Math.max(startMillis, now - ConnectionPlanner.LEASE_MILLIS / 2))) {
+            Connection connection = option.getConnection();
+            if (wasAliveAt(option, Math.max(startMillis, now - ConnectionPlanner.LEASE_MILLIS / 2))
+                    || (connection != null && isLate(silentParent) && connection.wasHeardSince(unansweredMillis))) {
                 return option;
             }
-            Connection connection = option.getConnection();
-            if (connection != null) {
-                connection.checkAlive(POLL_MILLIS);
+            if (connection != null && connection.mayPing()) {
+                connection.sendMessage(new Ping());
             }
         }
         // Most cuts separate whole sites.
@@ -135,7 +146,7 @@ final class ParentSearch {
         Optional<Peer> nearest = likelyOptions.stream()
                 .filter(peer -> peer.isShared() && peer.isConnected())
                 .min(Comparator.comparingInt(topology::getRankInSite).thenComparingInt(Peer::getMinRoundTripMillis));
-        if (nearest.isPresent() && silentParent.isOverdue()) {
+        if (nearest.isPresent() && isLate(silentParent)) {
             return nearest.get();
         }
         likelyOptions.stream()

@@ -73,7 +73,7 @@ final class ParentSelector {
                 ? search.findParent(now)
                 : silent ? search.findSuccessor(parent, peers.isHealing(), now) : findBetterParent(parent, now);
         if (successor != null) {
-            if (parent != null && parent.isOverdue()) {
+            if (parent != null && ParentSearch.isLate(parent)) {
                 lastSilentParent = parent;
                 returnBackoff.recordFailure(now);
             }
@@ -138,10 +138,11 @@ final class ParentSelector {
     /** A new parent responds to the subscription at once, so it has less time than an established one. */
     private boolean isParentSilent(long now) {
         return parent != null
-                && (parent.isOverdue()
+                && (ParentSearch.isLate(parent)
                         || (!ParentSearch.wasAliveAt(parent, parentSinceMillis)
                                 && now - parentSinceMillis
-                                        > parent.getRoundTripMillis() + ParentSearch.POLL_MILLIS / 4))
+                                        > requireNonNull(parent.getConnection()).getExpectedRoundTripMillis()
+                                                + ParentSearch.POLL_MILLIS / 4))
                 && mayReplaceSilentParent();
     }
 

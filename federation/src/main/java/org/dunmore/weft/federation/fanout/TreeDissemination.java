@@ -26,6 +26,7 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
  */
 public final class TreeDissemination implements Dissemination {
     private final RoomReplica replica;
+    private final PeerManager peers;
     private final Scheduler scheduler;
     private final boolean metered;
     private final ParentSelector selector;
@@ -41,6 +42,7 @@ public final class TreeDissemination implements Dissemination {
 
     public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
         this.replica = replica;
+        this.peers = peers;
         scheduler = context.scheduler();
         metered = context.settings().metered();
         ConnectionPlanner planner = peers.getPlanner();
@@ -118,8 +120,13 @@ public final class TreeDissemination implements Dissemination {
                         .noneMatch(other -> other.getState().isEager()
                                 && other.getPeer().getSite().equals(child.getSite())
                                 && preference.compare(other.getPeer(), child) < 0
-                                && !other.getPeer().isOverdue())
-                && (getSiteRank() == 0 || topology.getRankInSite(child) == 0 || !topology.isLargeRoom());
+                                && !(peers.isHealing()
+                                        ? other.getPeer().isOverdue()
+                                        : ParentSearch.isLate(other.getPeer())))
+                && (!peers.isHealing()
+                        || getSiteRank() == 0
+                        || topology.getRankInSite(child) == 0
+                        || !topology.isLargeRoom());
     }
 
     @Override

@@ -11,6 +11,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Busy;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -153,6 +154,24 @@ public final class Connection {
         return liveness.isOverdue();
     }
 
+    /**
+     * Returns whether a response is later than the measured delays explain. That precedes {@link #isOverdue}, which also
+     * allows for the queues of a heal.
+     */
+    public boolean isLate() {
+        return liveness.isLate();
+    }
+
+    /** Returns when the oldest message without a response was sent, or else {@link Scheduler#NEVER}. */
+    public long getUnansweredSinceMillis() {
+        return liveness.getUnansweredSinceMillis();
+    }
+
+    /** Returns the round trip with its present queue. */
+    public long getExpectedRoundTripMillis() {
+        return peer.path.getExpectedRoundTripMillis(scheduler.getNow());
+    }
+
     public boolean awaitsPong() {
         return liveness.awaitsPong();
     }
@@ -192,6 +211,10 @@ public final class Connection {
             return;
         }
         batch.releaseOutput();
+        if (message instanceof PackChunk chunk && chunk.backlogCount() == 0 && liveness.isQuiet() && mayPing()) {
+            // The pong replaces the delayed acknowledgement, and its absence reveals a cut sooner.
+            sendMessage(new Ping());
+        }
         byte[] frame = MessageCodec.encode(message);
         writeWindow.recordQueued(frame.length, scheduler.getNow());
         sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
@@ -208,6 +231,14 @@ public final class Connection {
                 && scheduler.getNow() - liveness.getLastHeardMillis() >= silenceMillis + getCongestionMillis()) {
             sendMessage(new Ping());
         }
+    }
+
+    /** Returns whether a ping would get an immediate pong, and the last one is not still on its way. */
+    public boolean mayPing() {
+        long intervalMillis = liveness.awaitsPong()
+                ? peer.getPeriodMillis()
+                : Liveness.MIN_PING_INTERVAL_MILLIS + getCongestionMillis();
+        return scheduler.getNow() - liveness.getLastPingMillis() >= intervalMillis;
     }
 
     /** Sends a ping, at most one in a period. One that is still unanswered has waited for at least its age. */

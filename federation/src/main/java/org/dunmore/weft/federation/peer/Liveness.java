@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 
@@ -11,8 +12,12 @@ final class Liveness {
     /** After a stall of its own, a server reads its sockets for this long before it closes a silent connection. */
     private static final long STALL_GRACE_MILLIS = 800;
 
+    private static final long QUIET_MILLIS = 1000;
     private static final long MAX_RESPONSE_MILLIS = 40_000;
     private static final long MIN_PONG_INTERVAL_MILLIS = 200;
+
+    /** A ping that follows another by this much gets an immediate pong. */
+    static final long MIN_PING_INTERVAL_MILLIS = 2 * MIN_PONG_INTERVAL_MILLIS;
 
     /** Receives expired deadlines. */
     interface Listener {
@@ -31,14 +36,18 @@ final class Liveness {
     private boolean stopped;
     private boolean reading = true;
     private boolean overdue;
+    private boolean late;
     private boolean awaitsPong;
     private boolean heard;
     private long lastHeardMillis;
     private long lastPingMillis = Scheduler.DISTANT_PAST;
     private long lastPongMillis = Scheduler.DISTANT_PAST;
+    private long lastPackMillis = Scheduler.DISTANT_PAST;
     private long requestMillis;
     private long responseDeadline = Scheduler.NEVER;
     private long overdueDeadline = Scheduler.NEVER;
+    private long lateDeadline = Scheduler.NEVER;
+    private long pongDeadline = Scheduler.NEVER;
     private long acknowledgeDeadline = Scheduler.NEVER;
 
     Liveness(Scheduler scheduler, PathEstimator path, ResponseTimeout timeout, Listener listener) {
@@ -52,6 +61,20 @@ final class Liveness {
 
     boolean isOverdue() {
         return overdue;
+    }
+
+    boolean isLate() {
+        return late;
+    }
+
+    /** Returns when the oldest message without a response was sent, or else {@link Scheduler#NEVER}. */
+    long getUnansweredSinceMillis() {
+        return awaitsResponse() ? requestMillis : Scheduler.NEVER;
+    }
+
+    /** Returns whether no pack has been sent for {@link #QUIET_MILLIS}. */
+    boolean isQuiet() {
+        return scheduler.getNow() - lastPackMillis >= QUIET_MILLIS;
     }
 
     boolean awaitsResponse() {
@@ -98,19 +121,26 @@ final class Liveness {
 
     void recordSent(Message message) {
         long now = scheduler.getNow();
-        boolean expectsImmediatePong = message instanceof Ping && now - lastPingMillis >= 2 * MIN_PONG_INTERVAL_MILLIS;
+        boolean expectsImmediatePong = message instanceof Ping && now - lastPingMillis >= MIN_PING_INTERVAL_MILLIS;
         if (message instanceof Ping) {
             lastPingMillis = now;
             awaitsPong = true;
         }
         acknowledgeDeadline = Scheduler.NEVER;
+        lastPackMillis = message instanceof PackChunk ? now : lastPackMillis;
         if (!(message instanceof Pong) && !awaitsResponse()) {
             requestMillis = now;
             responseDeadline = now + timeout.getTimeoutMillis(now);
             overdueDeadline = now
                     + timeout.getOverdueMillis(now)
                     - (expectsImmediatePong ? ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS : 0);
-            alarm.wakeAt(overdueDeadline);
+            lateDeadline = now + timeout.getLateMillis(now);
+            alarm.wakeAt(Math.min(overdueDeadline, lateDeadline));
+        }
+        // After recent packs, a ping may wait in a queue that is not measured yet.
+        if (expectsImmediatePong && isQuiet()) {
+            pongDeadline = now + timeout.getLateMillis(now) - ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS;
+            alarm.wakeAt(pongDeadline);
         }
     }
 
@@ -121,6 +151,7 @@ final class Liveness {
             scheduleAcknowledgement();
         } else if (pong.immediate() && awaitsPong) {
             awaitsPong = false;
+            pongDeadline = Scheduler.NEVER;
             if (!scheduler.hasStalledSince(lastPingMillis)) {
                 path.recordPong(lastHeardMillis - lastPingMillis, lastHeardMillis);
             }
@@ -135,6 +166,7 @@ final class Liveness {
     /** While this server does not read, the peer's responses have no deadline. */
     void setReading(boolean value) {
         reading = value;
+        pongDeadline = Scheduler.NEVER;
         clearResponseDeadlines();
         alarm.wakeNow();
     }
@@ -146,6 +178,10 @@ final class Liveness {
     private void recordHeard() {
         heard = true;
         lastHeardMillis = scheduler.getNow();
+        if (lastHeardMillis >= lastPingMillis + path.getMinRoundTripMillis()) {
+            // Earlier bytes left the peer before the ping arrived.
+            pongDeadline = Scheduler.NEVER;
+        }
         if (awaitsResponse() && !scheduler.hasStalledSince(requestMillis)) {
             timeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
         }
@@ -155,7 +191,9 @@ final class Liveness {
     private void clearResponseDeadlines() {
         responseDeadline = Scheduler.NEVER;
         overdueDeadline = Scheduler.NEVER;
-        if (overdue) {
+        lateDeadline = Scheduler.NEVER;
+        if (late) {
+            late = false;
             overdue = false;
             listener.onOverdueChanged();
         }
@@ -166,6 +204,10 @@ final class Liveness {
             acknowledgeDeadline = scheduler.getNow() + ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS;
             alarm.wakeAt(acknowledgeDeadline);
         }
+    }
+
+    private long getFirstDeadline() {
+        return Math.min(overdueDeadline, Math.min(lateDeadline, pongDeadline));
     }
 
     private void checkDeadlines() {
@@ -181,17 +223,21 @@ final class Liveness {
             listener.onTimeout(now - requestMillis);
             return;
         }
-        overdueDeadline = Math.max(overdueDeadline, graceEndMillis);
-        if (reading && now >= overdueDeadline) {
-            overdueDeadline = Scheduler.NEVER;
-            overdue = true;
+        if (reading && now >= Math.max(getFirstDeadline(), graceEndMillis)) {
+            late = true;
+            lateDeadline = Scheduler.NEVER;
+            pongDeadline = Scheduler.NEVER;
+            if (now >= overdueDeadline) {
+                overdueDeadline = Scheduler.NEVER;
+                overdue = true;
+            }
             listener.onOverdueChanged();
         }
         if (now >= acknowledgeDeadline) {
             listener.onAcknowledgementDue();
         }
         if (reading) {
-            alarm.wakeAt(Math.min(overdueDeadline, responseDeadline));
+            alarm.wakeAt(Math.min(Math.max(getFirstDeadline(), graceEndMillis), responseDeadline));
         } else {
             // The peer's unread frames expect responses too.
             scheduleAcknowledgement();

@@ -31,6 +31,7 @@ final class PathEstimator {
     private int roundTripMillis = -1;
     private int minRoundTripMillis = -1;
     private int outageRoundTripMillis = -1;
+    private long pongRoundTripMillis = Long.MAX_VALUE;
     private long queueDelayMillis;
     private long lastPingMillis;
 
@@ -52,6 +53,7 @@ final class PathEstimator {
                 && (afterOutage || millis >= 4 * SITE_ROUND_TRIP_MILLIS);
         boolean newRoute = leftSite || (needsHandshakeSample() && isSimilar(millis, steadyPingMillis));
         steadyPingCount = 0;
+        pongRoundTripMillis = Long.MAX_VALUE;
         roundTripMillis = millis;
         minRoundTripMillis = minRoundTripMillis < 0 || newRoute ? millis : Math.min(minRoundTripMillis, millis);
         recordQueue(millis, now);
@@ -59,6 +61,7 @@ final class PathEstimator {
 
     /** A ping includes the peer's own delay, and its answer can be sent early, so only a TCP handshake changes the route. */
     void recordPong(long millis, long now) {
+        pongRoundTripMillis = millis;
         recordPing(millis, now);
         recordQueue(millis, now);
         if (Math.abs(millis - minRoundTripMillis) <= getQueueThresholdMillis()) {
@@ -145,6 +148,11 @@ final class PathEstimator {
         queueDelayMillis =
                 Math.clamp(millis - minRoundTripMillis, getQueueDelayMillis(now) / 2, MAX_QUEUE_DELAY_MILLIS);
         lastPingMillis = now;
+    }
+
+    /** Returns the round trip with its present queue. The last ping corrects a handshake that has waited in a queue. */
+    long getExpectedRoundTripMillis(long now) {
+        return Math.min(minRoundTripMillis, pongRoundTripMillis) + getQueueDelayMillis(now);
     }
 
     private long getQueueDelayMillis(long now) {

@@ -51,6 +51,11 @@ final class ResponseTimeout {
         return MIN_OVERDUE_MILLIS + path.getRoundTripMillis() + getTotalSlackMillis(now);
     }
 
+    /** Like {@link #getOverdueMillis}, but with only the slack of the delays that were measured. */
+    long getLateMillis(long now) {
+        return MIN_OVERDUE_MILLIS + path.getExpectedRoundTripMillis(now) + getSlackMillis(now);
+    }
+
     private long getTotalSlackMillis(long now) {
         long initialMillis = path.isWan() ? computeDecay(initialSlackMillis, now - openedMillis) : 0;
         return Math.max(initialMillis, getSlackMillis(now));

@@ -7,7 +7,7 @@ import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
-/** Replaces selected messages to a server by a {@code Pong}, as if the server had discarded them. */
+/** Replaces selected messages to a server by a {@code Ping}, as if the server had acknowledged and discarded them. */
 final class FrameFilter {
     private Predicate<Message> discarded = _ -> false;
 
@@ -18,7 +18,7 @@ final class FrameFilter {
             public void onFrame(long connectionId, byte[] frame) {
                 super.onFrame(
                         connectionId,
-                        discarded.test(MessageCodec.decode(frame)) ? MessageCodec.encode(new Message.Pong()) : frame);
+                        discarded.test(MessageCodec.decode(frame)) ? MessageCodec.encode(new Message.Ping()) : frame);
             }
 
             @Override

@@ -8,46 +8,63 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Networks in which deliveries, joins or heals are late without an attacker. */
 class LateDeliveryTest {
-    /** The cut divides both sites. The limit is 2 s plus the side's longest round trip. */
-    @Test
-    @ExpectedToFail("the path to a server of the same side crossed the cut, and is replaced only after timeouts")
-    void sideDeliversWithinTwoSecondsOfACut() {
-        int sideSize = 12;
+    /** The cut divides both sites. The limit is 2 s plus the side's longest round trip. Connections are 30 or 150 s old. */
+    @ParameterizedTest
+    @ValueSource(longs = {30_000, 150_000})
+    void sideDeliversWithinTwoSecondsOfACut(long idleMillis) {
         for (long seed = 1; seed <= 8; seed++) {
-            Simulation simulation = new Simulation(seed, 2 * sideSize);
-            List<SimulatedServer> west = simulation.getServers().subList(0, sideSize);
-            List<SimulatedServer> east = simulation.getServers().subList(sideSize, 2 * sideSize);
-            simulation.getNetwork().addLink(west, east, 1_000_000, 900, 0);
-            west.forEach(server -> server.setSite("west"));
-            east.forEach(server -> server.setSite("east"));
-            Fixture fixture = Fixture.createFixture(simulation, 2 * sideSize);
-            simulation.runFor(150_000);
-            fixture.splitNetwork(
-                    IntStream.range(0, sideSize).map(index -> 2 * index).toArray());
-            long startMillis = simulation.getNowMillis();
-
-            List<EventId> eventIds = IntStream.range(0, 2 * sideSize)
-                    .mapToObj(fixture::sendMessage)
-                    .toList();
-            for (int sender = 0; sender < eventIds.size(); sender++) {
-                for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
-                    fixture.awaitEvent(receiver, eventIds.get(sender));
-                }
-            }
-
-            assertThat(simulation.getNowMillis() - startMillis)
+            assertThat(measureDeliveryAfterCut(seed, 0, idleMillis))
                     .as("seed %d: delivery in ms", seed)
                     .isLessThan(2900);
         }
     }
 
+    /** Each room has another ranking. In some, the cut takes all first candidates at the other site. */
+    @Test
+    @ExpectedToFail("a dead candidate costs a round trip, and one without a connection two")
+    void sideDeliversWithinTwoSecondsOfACutInEveryRoom() {
+        for (int roomIndex = 1; roomIndex <= 60; roomIndex++) {
+            assertThat(measureDeliveryAfterCut(roomIndex, roomIndex, 150_000))
+                    .as("room %d: delivery in ms", roomIndex)
+                    .isLessThan(2900);
+        }
+    }
+
+    private static long measureDeliveryAfterCut(long seed, int roomIndex, long idleMillis) {
+        int sideSize = 12;
+        Simulation simulation = new Simulation(seed, 2 * sideSize);
+        List<SimulatedServer> west = simulation.getServers().subList(0, sideSize);
+        List<SimulatedServer> east = simulation.getServers().subList(sideSize, 2 * sideSize);
+        simulation.getNetwork().addLink(west, east, 1_000_000, 900, 0);
+        west.forEach(server -> server.setSite("west"));
+        east.forEach(server -> server.setSite("east"));
+        // The time of its creation determines a room's ID, and so the ranking.
+        simulation.runFor(roomIndex);
+        Fixture fixture = Fixture.createFixture(simulation, 2 * sideSize);
+        simulation.runFor(idleMillis);
+        fixture.splitNetwork(
+                IntStream.range(0, sideSize).map(index -> 2 * index).toArray());
+        long startMillis = simulation.getNowMillis();
+
+        List<EventId> eventIds =
+                IntStream.range(0, 2 * sideSize).mapToObj(fixture::sendMessage).toList();
+        for (int sender = 0; sender < eventIds.size(); sender++) {
+            for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
+                fixture.awaitEvent(receiver, eventIds.get(sender));
+            }
+        }
+        return simulation.getNowMillis() - startMillis;
+    }
+
     /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
     @Test
-    @ExpectedToFail("the timeouts of a join add up on a congested link")
+    @ExpectedToFail("each new server takes its own copy of the directory, and connections time out behind those")
     void joinsOverACongestedLinkGetAResponseWithinAMinute() {
         Simulation simulation = new Simulation(1, 80);
         simulation.disableEventChecks();
