@@ -23,3 +23,6 @@ senders need no change. Over a WAN, the requests for heads within a period share
 **Cost.** A second request for heads waits up to a period. An honest server that removes over two of a peer's users a second for a minute, while that peer can fetch none of it, is refused once.
 
 **What remains.** An attacker's own packets still fill a link, such as repeated offers of one ID or offers in bursts. So does one frame of 465 kB that precedes the refusal. In the two late seeds the attackers had about half of the link. Only a revocation ends that. In the split, delivery within a side is late while the floods' first flights cross.
+
+A later trace of a late run counted the bytes on the link: for 100 s, 60 to 85% of each direction was to or from the attackers. Each server takes about 100 kB of a flood before it refuses the sender, and the full link
+slows that down. It also delivers the forger's offers in bursts, which `OfferLimit` counts as one moment each. A lower limit would refuse an honest server whose offers cross the same queue, and a shared verdict would let one hostile server accuse any other.

@@ -45,4 +45,4 @@ The storm of urgent dials had also been what noticed a heal in a room without an
 On a slow link, a dead source is replaced after 10 s. A member behind NAT that only an unconnected relay at another site reaches is found at the rate of audits, unless a room or a user waits for it.
 
 **Still open.** With the original 16 seeds, seed 20659 of this network was late at 2cb52753, and seed 20620 of network 20605 at 0385d6fc. The fix had cut the tests to 1 and 2 seeds, which hid that.
-`GeneratedNetworkTest.everyHealOnAThinLinkEndsInTime` runs those seeds and further ones, and is expected to fail. `ForksOverSlowLinkTest` runs its 96 seeds again, and passes.
+`GeneratedNetworkTest.everyHealOnAThinLinkEndsInTime` runs those seeds and further ones, and is expected to fail. `mostHealsOnThinLinksEndInTime` runs all 16 seeds of each network, and permits three late heals in each and no other failure. `ForksOverSlowLinkTest` runs its 96 seeds again, and passes.

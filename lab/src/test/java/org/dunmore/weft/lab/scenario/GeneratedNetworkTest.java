@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 import org.dunmore.weft.lab.scenario.ScenarioGenerator.Feature;
 import org.dunmore.weft.lab.simulator.ParallelSeeds;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -18,8 +20,11 @@ import tools.jackson.databind.node.ObjectNode;
 class GeneratedNetworkTest {
     private static final int MAX_SERVER_COUNT = 24;
 
-    /** By run index. Two tests share the runs. */
-    private static final Map<Long, Optional<String>> THIN_LINK_FAILURES = new ConcurrentHashMap<>();
+    private static final int SEED_COUNT = 16;
+    private static final String LATE_HEAL_MESSAGE = " converged in ";
+
+    /** Two tests share the runs, of which each takes up to a minute. */
+    private static final Map<Run, Optional<String>> FAILURES = new ConcurrentHashMap<>();
 
     /** Runs the first small network with each feature, and stops at the first miss. */
     @Test
@@ -33,67 +38,75 @@ class GeneratedNetworkTest {
         }
     }
 
-    /** A single run flips with any change of timing, so this bounds the share of late ones. */
-    @Test
-    void mostHealsOnThinLinksEndInTime() {
-        int runCount = 16;
-        ParallelSeeds.assertSeedsPass(0, runCount, GeneratedNetworkTest::findThinLinkFailure);
-
-        assertThat(LongStream.range(0, runCount)
-                        .mapToObj(THIN_LINK_FAILURES::get)
-                        .flatMap(Optional::stream))
+    /** A single run flips with any change of timing, so this bounds the share of late heals. No other failure is permitted. */
+    @ParameterizedTest
+    @EnumSource(ThinNetwork.class)
+    void mostHealsOnThinLinksEndInTime(ThinNetwork network) {
+        assertThat(network.listFailures(SEED_COUNT))
+                .allMatch(failure -> failure.contains(LATE_HEAL_MESSAGE))
                 .hasSizeLessThanOrEqualTo(3);
     }
 
-    /** Stops at the first late run. One that is known to be late goes first, to save minutes. */
+    /** Runs further seeds only until one is late. */
     @Test
-    @ExpectedToFail("about one heal in 20 takes over 60 s in each network")
+    @ExpectedToFail("with request floods, about one heal in 15 takes over 60 s")
     void everyHealOnAThinLinkEndsInTime() {
-        int lateRunIndex = 24;
-        assertThat(findThinLinkFailure(lateRunIndex)).isEmpty();
-        ParallelSeeds.assertSeedsPass(
-                0, 128, runIndex -> assertThat(findThinLinkFailure(runIndex)).isEmpty());
-    }
-
-    /** The runs alternate between the two networks, with ascending seeds. Each takes about a minute. */
-    private static Optional<String> findThinLinkFailure(long runIndex) {
-        if (!THIN_LINK_FAILURES.containsKey(runIndex)) {
-            THIN_LINK_FAILURES.put(
-                    runIndex,
-                    runIndex % 2 == 0
-                            ? healDespiteRequestFloods(20606 + runIndex / 2)
-                            : healCommonGap(20655 + runIndex / 2));
+        for (int seedCount = SEED_COUNT; seedCount <= 4 * SEED_COUNT; seedCount += SEED_COUNT) {
+            for (ThinNetwork network : ThinNetwork.values()) {
+                assertThat(network.listFailures(seedCount)).isEmpty();
+            }
         }
-        return requireNonNull(THIN_LINK_FAILURES.get(runIndex));
     }
 
-    /** Two of 43 servers flood the others with requests, across a link of 0.52 Mbit/s. */
-    private static Optional<String> healDespiteRequestFloods(long seed) {
-        return runHeal(
-                (ObjectNode) new ScenarioGenerator(20605).getScenario().source(), seed, SweepResult.BODIES_PER_EVENT);
+    enum ThinNetwork {
+        /** Two of 43 servers flood the others with requests, across a link of 0.52 Mbit/s. */
+        REQUEST_FLOODS(20605, 20606),
+        /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s and request the same gap. */
+        COMMON_GAP(20655, 20655);
+
+        private final long generatorSeed;
+        private final long firstSeed;
+
+        ThinNetwork(long generatorSeed, long firstSeed) {
+            this.generatorSeed = generatorSeed;
+            this.firstSeed = firstSeed;
+        }
+
+        /** Runs every one of the first {@code seedCount} seeds, whatever the results of the others and the number of cores. */
+        List<String> listFailures(int seedCount) {
+            ParallelSeeds.assertSeedsPass(firstSeed, seedCount, seed -> {
+                if (!FAILURES.containsKey(new Run(this, seed))) {
+                    FAILURES.put(new Run(this, seed), runHeal(seed));
+                }
+            });
+            return LongStream.range(firstSeed, firstSeed + seedCount)
+                    .mapToObj(seed -> requireNonNull(FAILURES.get(new Run(this, seed))))
+                    .flatMap(Optional::stream)
+                    .toList();
+        }
+
+        /** The timeout is far beyond P4's bound of 60 s, so that it tells a stalled heal from a late one. */
+        private Optional<String> runHeal(long seed) {
+            ObjectNode source = (ObjectNode)
+                    new ScenarioGenerator(generatorSeed).getScenario().source();
+            ScenarioOptions.listSteps(source, "await_convergence").forEach(step -> step.put("timeout_s", 300));
+            int bodiesPerEvent = SweepResult.BODIES_PER_EVENT;
+            if (this == COMMON_GAP) {
+                // One large room is as late as all 35, and takes half the time to simulate.
+                ObjectNode largeRoom = source.withObject("/rooms/0").put("count", 1);
+                source.putArray("rooms").add(largeRoom);
+                ScenarioOptions.listSteps(source, "fill").forEach(step -> step.put("rate", 20_000));
+                bodiesPerEvent *= 2;
+            }
+            Scenario scenario =
+                    ScenarioParser.parseScenario(source.put("seed", seed).toString());
+            SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
+            return Optional.ofNullable(run.runScenario().get("failure"))
+                    .map(failure -> "scenario seed " + seed + ": " + failure.asString());
+        }
     }
 
-    /** The cut divides both sites of 104 honest servers, which share a link of 0.65 Mbit/s and request the same gap. */
-    private static Optional<String> healCommonGap(long seed) {
-        ObjectNode source =
-                (ObjectNode) new ScenarioGenerator(20655).getScenario().source();
-        // One large room is as late as all 35, and takes half the time to simulate.
-        ObjectNode largeRoom = source.withObject("/rooms/0").put("count", 1);
-        source.putArray("rooms").add(largeRoom);
-        ScenarioOptions.listSteps(source, "fill").forEach(step -> step.put("rate", 20_000));
-
-        return runHeal(source, seed, 2 * SweepResult.BODIES_PER_EVENT);
-    }
-
-    /** Returns the run's failure. P4's bound is 60 s in these networks, so a longer timeout would only cost time. */
-    private static Optional<String> runHeal(ObjectNode source, long seed, int bodiesPerEvent) {
-        ScenarioOptions.listSteps(source, "await_convergence").forEach(step -> step.put("timeout_s", 60));
-        Scenario scenario =
-                ScenarioParser.parseScenario(source.put("seed", seed).toString());
-        SimulatedRun run = new SimulatedRun(scenario, new SimulatedRun.Options(1, bodiesPerEvent, 1, false));
-        return Optional.ofNullable(run.runScenario().get("failure"))
-                .map(failure -> "scenario seed " + seed + ": " + failure);
-    }
+    private record Run(ThinNetwork network, long seed) {}
 
     /** Attacks are slow to simulate, so only the network for {@code HOSTILE} has them, and no fork flood. */
     private static ScenarioGenerator findSmallNetwork(Feature feature) {
