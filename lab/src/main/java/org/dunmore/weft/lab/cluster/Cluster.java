@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +45,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Cluster implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Pattern PENALTY_PATTERN =
+            Pattern.compile("WARN (Subscription - Throttling|Connection - Refusing) ");
     private static final int MAX_STARTING_SERVERS = 2 * Runtime.getRuntime().availableProcessors();
 
     private final Path directory;
@@ -409,6 +413,21 @@ public final class Cluster implements AutoCloseable {
         for (int index : state.processes.keySet()) {
             if (findRunningProcess(index).isEmpty()) {
                 messages.add(starter.describeFailure(index, "crashed"));
+            }
+        }
+        return messages;
+    }
+
+    /** Returns the lines in which this host's servers have logged a suspension or refusal of a peer. */
+    public List<String> listPenalties() throws IOException {
+        List<String> messages = new ArrayList<>();
+        for (ServerEndpoint server : getServers()) {
+            Path logFile = files.getLogFile(server.index());
+            if (Files.exists(logFile)) {
+                new String(Files.readAllBytes(logFile), UTF_8)
+                        .lines()
+                        .filter(PENALTY_PATTERN.asPredicate())
+                        .forEach(line -> messages.add("server " + server.index() + ": " + line));
             }
         }
         return messages;

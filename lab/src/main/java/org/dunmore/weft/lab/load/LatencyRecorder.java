@@ -3,9 +3,15 @@ package org.dunmore.weft.lab.load;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.dunmore.weft.lab.network.LinkTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,15 +44,18 @@ public final class LatencyRecorder {
             Phase phase,
             long phaseStartMicros,
             Topology beforePhase,
+            Map<Integer, SideDeliveries> sidesByServer,
             @Nullable Epoch previous) {}
 
     private final LongSupplier getNowMicros;
     private final Histogram[][] histograms = new Histogram[Metric.values().length][Phase.values().length];
+    private final Map<SideDeliveries.Side, SideDeliveries> sides = new LinkedHashMap<>();
+    private LinkTable links = new LinkTable(Map.of(), List.of(), Set.of());
     private volatile Epoch current;
 
     public LatencyRecorder(LongSupplier getNowMicros, Topology topology) {
         this.getNowMicros = getNowMicros;
-        current = new Epoch(Long.MIN_VALUE, topology, Phase.NORMAL, 0, topology, null);
+        current = new Epoch(Long.MIN_VALUE, topology, Phase.NORMAL, 0, topology, Map.of(), null);
         for (Histogram[] row : histograms) {
             Arrays.setAll(row, _ -> new ConcurrentHistogram(3));
         }
@@ -59,6 +68,12 @@ public final class LatencyRecorder {
         startEpoch(topology, topology.hasLinkAbsentFrom(epoch.topology) ? Phase.HEAL : phase);
     }
 
+    /** Sets the links whose round trips bound the delivery within a side. */
+    public void setLinks(LinkTable value) {
+        links = value;
+        startEpoch(current.topology, current.phase);
+    }
+
     public void finishHeal() {
         Topology topology = current.topology;
         startEpoch(topology, topology.hasDrops() ? Phase.SPLIT : Phase.NORMAL);
@@ -67,9 +82,17 @@ public final class LatencyRecorder {
     private void startEpoch(Topology topology, Phase phase) {
         long now = getNowMicros.getAsLong();
         Epoch epoch = current;
+        Map<Integer, SideDeliveries> sidesByServer = new HashMap<>();
+        for (List<Integer> group : phase == Phase.SPLIT
+                ? topology.findGroups(topology.listAvailableServers())
+                : List.<List<Integer>>of()) {
+            SideDeliveries side =
+                    sides.computeIfAbsent(SideDeliveries.Side.createSide(group, links), SideDeliveries::new);
+            group.forEach(server -> sidesByServer.put(server, side));
+        }
         current = phase == epoch.phase
-                ? new Epoch(now, topology, phase, epoch.phaseStartMicros, epoch.beforePhase, epoch)
-                : new Epoch(now, topology, phase, now, epoch.topology, epoch);
+                ? new Epoch(now, topology, phase, epoch.phaseStartMicros, epoch.beforePhase, sidesByServer, epoch)
+                : new Epoch(now, topology, phase, now, epoch.topology, sidesByServer, epoch);
     }
 
     public Phase getPhase() {
@@ -87,9 +110,19 @@ public final class LatencyRecorder {
         long latencyMicros = Math.max(0, nowMicros - scheduledMicros);
         boolean isAcrossCut = epoch.phase == Phase.HEAL && !epoch.beforePhase.isLinked(origin, receiver);
         getHistogram(metric, isAcrossCut ? Phase.HEAL_ACROSS_CUT : epoch.phase).recordValue(latencyMicros);
-        if (epoch.phase == Phase.SPLIT && scheduledMicros - epoch.phaseStartMicros < FIRST_SECONDS_MICROS) {
+        boolean isInFirstSeconds = scheduledMicros - epoch.phaseStartMicros < FIRST_SECONDS_MICROS;
+        if (epoch.phase == Phase.SPLIT && isInFirstSeconds) {
             getHistogram(metric, Phase.SPLIT_FIRST_SECONDS).recordValue(latencyMicros);
         }
+        if (epoch.phase == Phase.SPLIT && metric == Metric.DELIVERY) {
+            requireNonNull(epoch.sidesByServer.get(origin)).recordDelivery(latencyMicros, isInFirstSeconds);
+        }
+    }
+
+    public List<SideDeliveries.Counts> listSideCounts() {
+        return sides.values().stream()
+                .flatMap(side -> side.listCounts().stream())
+                .toList();
     }
 
     @SuppressWarnings("EnumOrdinal") // The ordinals never leave this class.

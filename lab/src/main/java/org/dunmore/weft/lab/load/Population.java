@@ -49,10 +49,10 @@ public record Population(int serverCount, int userCount, Set<Integer> hostileSer
         RandomGenerator random = new SplittableRandom(seed);
         for (RoomClass roomClass : classes) {
             double totalWeight = IntStream.rangeClosed(1, roomClass.count())
-                    .mapToDouble(rank -> Math.pow(rank, -roomZipf))
+                    .mapToDouble(rank -> StrictMath.pow(rank, -roomZipf))
                     .sum();
             for (int rank = 1; rank <= roomClass.count(); rank++) {
-                double weight = roomClass.weight() * Math.pow(rank, -roomZipf) / totalWeight;
+                double weight = roomClass.weight() * StrictMath.pow(rank, -roomZipf) / totalWeight;
                 rooms.add(population.drawRoom(rooms.size(), roomClass, weight, random));
             }
         }

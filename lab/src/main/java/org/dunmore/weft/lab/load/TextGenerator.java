@@ -29,7 +29,7 @@ public final class TextGenerator {
     private static final double PUNCTUATION_PROBABILITY = 0.1;
     private static final String PUNCTUATION = ",,,...?!";
     private static final WeightedSampler WORD_RANKS =
-            new WeightedSampler(VOCABULARY_SIZE, rank -> Math.pow(rank + 2.7, -1.1));
+            new WeightedSampler(VOCABULARY_SIZE, rank -> StrictMath.pow(rank + 2.7, -1.1));
 
     private final Traffic traffic;
     private final List<Language> languages;
@@ -51,8 +51,9 @@ public final class TextGenerator {
     }
 
     public String generateBody(RandomGenerator random) {
-        double sigma = Math.log((double) traffic.p99BodyBytes() / traffic.medianBodyBytes()) / STANDARD_NORMAL_P99;
-        long size = Math.round(traffic.medianBodyBytes() * Math.exp(sigma * random.nextGaussian()));
+        double sigma =
+                StrictMath.log((double) traffic.p99BodyBytes() / traffic.medianBodyBytes()) / STANDARD_NORMAL_P99;
+        long size = Math.round(traffic.medianBodyBytes() * StrictMath.exp(sigma * random.nextGaussian()));
         int byteCount = Math.clamp(size, 1, MAX_BODY_BYTES);
         if (traffic.text() == Traffic.Text.RANDOM) {
             byte[] bytes = new byte[byteCount];
@@ -94,7 +95,7 @@ public final class TextGenerator {
                 .toList();
         Set<String> words = new LinkedHashSet<>();
         while (words.size() < VOCABULARY_SIZE) {
-            double meanLength = (2 + 0.6 * Math.log1p(words.size())) / (vowels.isEmpty() ? 3 : 1);
+            double meanLength = (2 + 0.6 * StrictMath.log1p(words.size())) / (vowels.isEmpty() ? 3 : 1);
             long length = Math.max(1, Math.round(meanLength * random.nextDouble(0.6, 1.4)));
             StringBuilder word = new StringBuilder();
             for (int letter = random.nextInt(2); word.length() < length; letter++) {

@@ -104,6 +104,11 @@ public final class Topology {
                         .anyMatch(second -> isLinked(first, second) && !earlier.isLinked(first, second)));
     }
 
+    /** Returns the honest, running servers. */
+    List<Integer> listAvailableServers() {
+        return available.stream().boxed().toList();
+    }
+
     /** Returns the connected components of the honest, running servers among {@code servers}, each ascending. */
     public List<List<Integer>> findGroups(List<Integer> servers) {
         BitSet remaining = new BitSet();

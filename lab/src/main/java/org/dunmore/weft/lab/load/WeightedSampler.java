@@ -14,7 +14,7 @@ public final class WeightedSampler {
     }
 
     public static WeightedSampler createZipf(int count, double exponent) {
-        return new WeightedSampler(count, rank -> Math.pow(rank + 1, -exponent));
+        return new WeightedSampler(count, rank -> StrictMath.pow(rank + 1, -exponent));
     }
 
     public int drawIndex(RandomGenerator random) {

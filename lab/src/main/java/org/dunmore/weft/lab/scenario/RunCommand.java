@@ -95,6 +95,11 @@ final class RunCommand implements Callable<Integer> {
             description = "Do not read the rooms back or run the checker. Awaits still compare digests.")
     private boolean skipsChecker;
 
+    @Option(
+            names = "--require-split-delivery",
+            description = "Count late delivery within a side of a split as a violation. It needs an idle host.")
+    private boolean requiresSplitDelivery;
+
     @Option(names = "--concurrent-fills", description = "Run consecutive fill steps at the same time.")
     private boolean runsFillsConcurrently;
 
@@ -115,7 +120,11 @@ final class RunCommand implements Callable<Integer> {
                     "--pending-attachments is " + attachmentMegabytes + ", expected at least 0");
         }
         ScenarioRun.Options options = new ScenarioRun.Options(
-                parseSyncClients(), runsFillsConcurrently, !skipsChecker, attachmentMegabytes * 1_000_000L);
+                parseSyncClients(),
+                runsFillsConcurrently,
+                !skipsChecker,
+                attachmentMegabytes * 1_000_000L,
+                requiresSplitDelivery);
 
         Checker checker = Checker.findChecker();
         Files.createDirectories(requireNonNull(reportFile.toAbsolutePath().getParent()));

@@ -22,6 +22,7 @@ import org.dunmore.weft.lab.load.RecordFile;
 import org.dunmore.weft.lab.load.Retractions;
 import org.dunmore.weft.lab.load.RunClock;
 import org.dunmore.weft.lab.load.SendLedger;
+import org.dunmore.weft.lab.load.SideDeliveries;
 import org.dunmore.weft.lab.load.SyncClients;
 import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.load.TrafficGenerator;
@@ -39,7 +40,11 @@ final class ScenarioRun {
     private static final long CONVERGENCE_MICROS = 60_000_000;
 
     record Options(
-            int syncClientsPerServer, boolean runsFillsConcurrently, boolean runsChecker, long attachmentBytes) {}
+            int syncClientsPerServer,
+            boolean runsFillsConcurrently,
+            boolean runsChecker,
+            long attachmentBytes,
+            boolean requiresSplitDelivery) {}
 
     private final RunContext context;
     private final Path runDirectory;
@@ -107,7 +112,20 @@ final class ScenarioRun {
         report.addViolations(
                 "crash", context.hosts().gatherElements(context.cluster().describeCrashes(), String[].class));
         report.addViolations("read", context.hosts().gatherElements(problems, String[].class));
+        if (scenario.population().hostileServers().isEmpty()) {
+            report.addViolations(
+                    "honest_penalty",
+                    context.hosts().gatherElements(context.cluster().listPenalties(), String[].class));
+        }
+        SplitDeliveryReport splitDelivery = new SplitDeliveryReport(
+                context.hosts().gatherElements(latencies.listSideCounts(), SideDeliveries.Counts[].class));
+        if (options.requiresSplitDelivery) {
+            report.addViolations("split_delivery", splitDelivery.describeMisses());
+        } else {
+            splitDelivery.describeMisses().forEach(context::printProgress);
+        }
         ObjectNode json = report.gatherReport(totals, latencies, setupSeconds);
+        splitDelivery.putFigures(json);
         writeRunFile(executor, finalGroups, json.required("clock_error_ms"));
         return json;
     }

@@ -82,6 +82,7 @@ final class SimulatedRun {
         traffic = new SimulatedTraffic(simulation, scenario.population(), scenario.traffic());
         usage = new SimulatedUsage(simulation);
         links = scenario.createLinkTable();
+        traffic.latencies.setLinks(links);
         dividedTopology = traffic.getTopology();
     }
 
@@ -92,6 +93,10 @@ final class SimulatedRun {
     /** Returns the report. It has the field {@code failure} after a timeout or a broken promise. */
     ObjectNode runScenario() {
         report.put("name", scenario.name()).put("seed", scenario.cluster().seed);
+        SimulatedPenalties penalties = new SimulatedPenalties();
+        if (scenario.population().hostileServers().isEmpty()) {
+            penalties.startPolling(simulation);
+        }
         try {
             configureServers();
             setUpRooms();
@@ -107,6 +112,8 @@ final class SimulatedRun {
         } catch (AssertionError e) {
             report.put("failure", e.getMessage());
         }
+        penalties.listPenalties().forEach(report.putArray("penalties")::add);
+        new SplitDeliveryReport(traffic.latencies.listSideCounts()).putFigures(report);
         usage.putFigures(report);
         ObjectNode latencies = report.putObject("delivery_latency_ms");
         for (LatencyRecorder.Phase phase : LatencyRecorder.Phase.values()) {
@@ -231,6 +238,7 @@ final class SimulatedRun {
             }
             case Step.ChangeLink change -> {
                 links = links.withLink(change.link());
+                traffic.latencies.setLinks(links);
                 linkChangeMillis = simulation.getNowMillis();
                 applyLink(change.link());
             }

@@ -58,8 +58,8 @@ final class SimulatedTraffic {
         roomSampler =
                 new WeightedSampler(rooms.size(), index -> rooms.get(index).weight());
         senderSamplers = rooms.stream()
-                .map(room ->
-                        new WeightedSampler(room.users().size(), rank -> Math.pow(rank + 1, -traffic.senderZipf())))
+                .map(room -> new WeightedSampler(
+                        room.users().size(), rank -> StrictMath.pow(rank + 1, -traffic.senderZipf())))
                 .toList();
         topology = new Topology(population);
         latencies = new LatencyRecorder(this::getNowMicros, topology);

@@ -92,6 +92,7 @@ final class StepExecutor {
         topology = new Topology(context.scenario().population());
         dividedTopology = topology;
         links = context.scenario().createLinkTable();
+        clients.latencies.setLinks(links);
         crossingBytes = new CrossingBytes(cluster);
     }
 
@@ -249,6 +250,7 @@ final class StepExecutor {
     private void changeLink(Link link, long stepStartMicros) throws IOException {
         cluster.getNetwork().changeLink(link);
         links = links.withLink(link);
+        clients.latencies.setLinks(links);
         linkChangeMicros = stepStartMicros;
     }
 

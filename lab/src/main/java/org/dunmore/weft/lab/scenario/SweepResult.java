@@ -24,7 +24,9 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
         TARGET,
         BYTES,
         MEMORY,
-        DELIVERY
+        DELIVERY,
+        SPLIT_DELIVERY,
+        PENALTY
     }
 
     static SweepResult simulateNetwork(ScenarioGenerator generator) {
@@ -55,6 +57,11 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
                     case BYTES -> getByteRatio() > 1;
                     case MEMORY -> getProtocolMib() > MAX_PROTOCOL_MIB;
                     case DELIVERY -> getDeliveryP99Millis("heal") > MAX_DELIVERY_P99_MILLIS;
+                    case SPLIT_DELIVERY ->
+                        report.path("split_delivery")
+                                .valueStream()
+                                .anyMatch(side -> !side.required("meets_bound").asBoolean());
+                    case PENALTY -> !report.path("penalties").isEmpty();
                 })
                 .toList();
     }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,15 +72,56 @@ class SimulatedRunTest {
                 .isNull();
     }
 
+    /** The two small sites take the room from the large one until the cut. */
+    @Test
+    void judgesDeliveryWithinEachSideOfASplit() {
+        ObjectNode report = runThreeSites(100);
+
+        assertThat(report.get("split_delivery").valueStream())
+                .extracting(
+                        side -> side.get("servers").asString(),
+                        side -> side.get("bound_ms").asInt(),
+                        side -> side.get("meets_bound").asBoolean())
+                .containsExactly(
+                        tuple("0-7", 2000, true),
+                        tuple("0-7", 2000, true),
+                        tuple("8-11", 2600, true),
+                        tuple("8-11", 2600, true));
+        assertThat(report.get("penalties")).isEmpty();
+    }
+
+    @Test
+    void reportsLateDeliveryWithinASide() {
+        assertThat(runThreeSites(0.01).get("split_delivery").valueStream())
+                .extracting(side -> side.get("meets_bound").asBoolean())
+                .containsExactly(true, true, false, false);
+    }
+
     @Test
     void reportsATimeout() {
         assertThat(runScenario(1, "").get("failure").asString()).startsWith("timeout after 1000 ms");
+    }
+
+    private static ObjectNode runThreeSites(double sideMegabitsPerSecond) {
+        Scenario scenario = ScenarioParser.parseScenario("""
+            {"name": "test", "seed": 1, "servers": 12, "users": 12, "sites": {"hub": "0-7", "west": "8-9", "east": "10-11"},
+             "links": [{"between": ["hub", "west"], "rtt_ms": 100, "mbit_s": 10},
+                       {"between": ["hub", "east"], "rtt_ms": 100, "mbit_s": 10},
+                       {"between": ["west", "east"], "rtt_ms": 600, "mbit_s": %s}],
+             "rooms": [{"name": "all", "count": 1, "servers": 12, "users": 12, "weight": 1}],
+             "traffic": {"room_zipf": 1, "sender_zipf": 0, "body_bytes": {"median": 55, "p99": 450},
+                         "text": "english", "state_change_percent": 0},
+             "steps": [{"do": "load", "rate": 20}, {"do": "wait", "seconds": 5}, {"do": "cut", "groups": ["0-7", "8-11"]},
+                       {"do": "wait", "seconds": 20}]}
+            """.formatted(sideMegabitsPerSecond));
+        return new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 1, false)).runScenario();
     }
 
     private static JsonNode runFile(String fileName) throws IOException {
         Scenario scenario = ScenarioParser.readScenario(Path.of("..", "scenarios", "dissemination", fileName));
         ObjectNode report = new SimulatedRun(scenario, new SimulatedRun.Options(1, 1, 0, false)).runScenario();
         assertThat(report.get("failure")).isNull();
+        assertThat(report.get("penalties")).isEmpty();
         return report.at("/awaits/0");
     }
 
