@@ -71,10 +71,7 @@ public final class MessageRestrictions {
         for (int index = reader.readVarint(); index != StateKeyTable.CREATE_INDEX; index = reader.readVarint()) {
             long level = reader.readLong();
             if (level < 0 && level != ABSENT) {
-                bits.set(
-                        keys.isLoaded(index)
-                                ? computeBitIndex(keys.getKey(index).stateKey())
-                                : DEFAULTS_BIT);
+                bits.set(computeBitIndex(keys.peekKey(index).stateKey()));
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.auth;
 
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 
@@ -71,35 +72,44 @@ public record StateChange(
     }
 
     /** Writes this change, without the table of its power levels. */
-    @SuppressWarnings("EnumOrdinal")
     public void write(ByteWriter writer) {
-        writer.writeByte(kind.ordinal());
+        writer.writeByte(encodeOrdinals() >>> Byte.SIZE);
         writer.writeVarint(key.index()).writeVarint(sender.index()).writeVarint(target.index());
-        writer.writeByte(membership.ordinal() << 4 | joinRule.ordinal());
+        writer.writeByte(encodeOrdinals() & 0xFF);
         if (kind.hasPowerLevels()) {
             MessageRestrictions.writeEmptyLevelDifference(writer);
         }
     }
 
     /**
-     * Reads what {@link #write} wrote. The caller sets the table source of the power levels.
+     * Reads what {@link #write} wrote. The result has no power levels.
      *
-     * @param levelsBefore the power levels of the state before the event
      * @param restrictions receives the restrictions of a change of data format 5 or earlier
      */
-    public static StateChange read(
-            ByteReader reader, StateKeyTable keys, PowerLevels levelsBefore, MessageRestrictions restrictions) {
-        Kind kind = KINDS[reader.readByte()];
+    public static StateChange read(ByteReader reader, StateKeyTable keys, MessageRestrictions restrictions) {
+        int kindOrdinal = reader.readByte();
         StateKey key = keys.getKey(reader.readVarint());
         StateKey sender = keys.getKey(reader.readVarint());
         StateKey target = keys.getKey(reader.readVarint());
-        int ordinals = reader.readByte();
-        PowerLevels levels = PowerLevels.NONE;
-        if (kind.hasPowerLevels()) {
+        int ordinals = kindOrdinal << Byte.SIZE | reader.readByte();
+        if (KINDS[kindOrdinal].hasPowerLevels()) {
             restrictions.readLevelDifference(reader, keys);
-            levels = new PowerLevels(kind == Kind.POWER_LEVELS ? levelsBefore : null, null);
         }
+        return decodeChange(ordinals, key, sender, target, () -> PowerLevels.NONE);
+    }
+
+    /** Returns the kind in the second byte, and the membership and the join rule in the halves of the lowest. */
+    @SuppressWarnings("EnumOrdinal")
+    public int encodeOrdinals() {
+        return kind.ordinal() << Byte.SIZE | membership.ordinal() << 4 | joinRule.ordinal();
+    }
+
+    /** Inverts {@link #encodeOrdinals}. Calls {@code levelsFactory} only for a kind that has power levels. */
+    public static StateChange decodeChange(
+            int ordinals, StateKey key, StateKey sender, StateKey target, Supplier<PowerLevels> levelsFactory) {
+        Kind kind = KINDS[ordinals >>> Byte.SIZE];
+        PowerLevels levels = kind.hasPowerLevels() ? levelsFactory.get() : PowerLevels.NONE;
         return new StateChange(
-                kind, key, sender, target, MEMBERSHIPS[ordinals >>> 4], JOIN_RULES[ordinals & 0xF], levels);
+                kind, key, sender, target, MEMBERSHIPS[ordinals >>> 4 & 0xF], JOIN_RULES[ordinals & 0xF], levels);
     }
 }

@@ -1,91 +1,77 @@
 package org.dunmore.weft.core.auth;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.collection.InternTable;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers the state keys of one room densely. {@link HashMap} treeifies buckets, so chosen collisions cost O(log n). */
+/** Numbers the state keys of one room densely. The keys are in pages, behind a cache that all rooms share. */
 public final class StateKeyTable {
     public static final int CREATE_INDEX = 0;
     public static final int POWER_LEVELS_INDEX = 1;
     public static final int JOIN_RULES_INDEX = 2;
 
-    /** Null at the index of a key that {@link #unloadKeys} removed. */
-    private final List<@Nullable StateKey> keys = new ArrayList<>();
+    private static final int KEY_OVERHEAD_BYTES = 128;
 
-    private final IntFunction<StateKey> keyLoader;
-    private final Map<String, KeysOfType> keysByType = new HashMap<>();
-    private final KeysOfType users = new KeysOfType(EventTypes.MEMBER, new HashMap<>());
+    private final InternTable encodedKeys;
+    private final SizedCache<StateKey> cache;
+    private final int roomNumber;
 
-    private int unloadedCount;
+    /** The keys that {@link InternTable#indexString} was called for. */
+    private final BitSet indexedKeys = new BitSet();
 
-    private record KeysOfType(String type, Map<String, StateKey> byStateKey) {}
-
-    /** {@code keyLoader} reads the stored key with an index, for the keys that {@link #unloadKeys} removed. */
-    public StateKeyTable(IntFunction<StateKey> keyLoader) {
-        this.keyLoader = keyLoader;
-        keysByType.put(EventTypes.MEMBER, users);
+    public StateKeyTable(PageCache pages, SizedCache<StateKey> cache, int roomNumber) {
+        this.cache = cache;
+        this.roomNumber = roomNumber;
+        encodedKeys = new InternTable(pages);
         internKey(EventTypes.CREATE, "");
         internKey(EventTypes.POWER_LEVELS, "");
         internKey(EventTypes.JOIN_RULES, "");
     }
 
-    public int size() {
-        return keys.size();
+    public static int estimateBytes(StateKey key) {
+        return KEY_OVERHEAD_BYTES + key.type().length() + key.stateKey().length();
     }
 
+    public int size() {
+        return encodedKeys.getSize();
+    }
+
+    /** Returns the key {@code index}, which {@link #findKey} finds from then on. */
     public StateKey getKey(int index) {
-        StateKey key = keys.get(index);
+        StateKey key = cache.peek(roomNumber, index);
         if (key == null) {
-            key = keyLoader.apply(index);
-            keys.set(index, key);
-            users.byStateKey.putIfAbsent(key.stateKey(), key);
-            unloadedCount--;
+            byte[] encoded = encodedKeys.getBytes(index);
+            key = decodeKey(index, encoded);
+            if (!indexedKeys.get(index)) {
+                indexedKeys.set(index);
+                encodedKeys.indexString(index, encoded);
+            }
+            cache.put(roomNumber, index, key);
         }
         return key;
     }
 
-    public int getLoadedCount() {
-        return keys.size() - unloadedCount;
-    }
-
-    boolean isLoaded(int index) {
-        return keys.get(index) != null;
-    }
-
-    /**
-     * Removes from the heap the stored user keys from {@code startIndex} on that {@code usedIndexes} lacks, counted from
-     * {@code startIndex}. Data formats up to 5 have a key for each name that any power levels ever listed.
-     */
-    public void unloadKeys(int startIndex, BitSet usedIndexes) {
-        for (int index = startIndex; index < keys.size(); index++) {
-            StateKey key = getKey(index);
-            if (!usedIndexes.get(index - startIndex) && key.type().equals(EventTypes.MEMBER)) {
-                keys.set(index, null);
-                users.byStateKey.remove(key.stateKey());
-                unloadedCount++;
-            }
-        }
+    /** Like {@link #getKey}, but without an effect on {@link #findKey}. */
+    StateKey peekKey(int index) {
+        return decodeKey(index, encodedKeys.getBytes(index));
     }
 
     public @Nullable StateKey findKey(String type, String stateKey) {
-        KeysOfType keysOfType = keysByType.get(type);
-        return keysOfType == null ? null : keysOfType.byStateKey.get(stateKey);
+        int index = encodedKeys.findNumber(encodeKey(type, stateKey));
+        StateKey key = index == InternTable.ABSENT ? null : getKey(index);
+        // UTF-8 encodes an unpaired surrogate as a question mark.
+        return key != null && key.stateKey().equals(stateKey) && key.type().equals(type) ? key : null;
     }
 
     public @Nullable StateKey findUser(String userId) {
-        return users.byStateKey.get(userId);
+        return findKey(EventTypes.MEMBER, userId);
     }
 
     /** Returns the key of {@code userId}, and throws {@link MalformedDataException} if it is not a user ID. */
@@ -98,51 +84,57 @@ public final class StateKeyTable {
     }
 
     public StateKey internKey(String type, String stateKey) {
-        KeysOfType keysOfType = keysByType.computeIfAbsent(type, _ -> new KeysOfType(type, new HashMap<>(2)));
-        StateKey key = keysOfType.byStateKey.get(stateKey);
-        if (key == null) {
-            key = new StateKey(keys.size(), keysOfType.type, stateKey);
-            keysOfType.byStateKey.put(stateKey, key);
-            keys.add(key);
+        byte[] encoded = encodeKey(type, stateKey);
+        int index = encodedKeys.findNumber(encoded);
+        if (index == InternTable.ABSENT) {
+            index = encodedKeys.addString(encoded);
+            indexedKeys.set(index);
+            encodedKeys.indexString(index, encoded);
         }
-        return key;
+        return getKey(index);
     }
 
     /** Removes the keys whose index is {@code size} or greater. */
     public void truncate(int size) {
-        while (keys.size() > size) {
-            StateKey key = requireNonNull(keys.removeLast());
-            KeysOfType keysOfType = requireNonNull(keysByType.get(key.type()));
-            keysOfType.byStateKey.remove(key.stateKey());
-            if (keysOfType.byStateKey.isEmpty() && !key.type().equals(EventTypes.MEMBER)) {
-                keysByType.remove(key.type());
-            }
+        for (int index = size; index < size(); index++) {
+            cache.remove(roomNumber, index);
         }
+        encodedKeys.truncate(size);
     }
 
     /** Writes the keys from {@code startIndex} on. */
     public void writeKeys(int startIndex, ByteWriter writer) {
-        writer.writeList(keys.subList(startIndex, keys.size()), (key, _) -> {
-            writer.writeString(requireNonNull(key).type().equals(EventTypes.MEMBER) ? "" : key.type());
+        writer.writeVarint(size() - startIndex);
+        for (int index = startIndex; index < size(); index++) {
+            StateKey key = getKey(index);
+            writer.writeString(key.type().equals(EventTypes.MEMBER) ? "" : key.type());
             writer.writeString(key.stateKey());
-        });
+        }
     }
 
-    /** Appends the keys that {@link #writeKeys} wrote. */
+    /**
+     * Appends the keys that {@link #writeKeys} wrote. {@link #findKey} finds none of them before {@link #getKey} has returned
+     * it, because data formats up to 5 also have a key for each name that any power levels ever listed.
+     */
     public void readKeys(ByteReader reader) {
         for (int remaining = reader.readVarint(); remaining > 0; remaining--) {
             String type = reader.readTrustedString();
-            internKey(type.isEmpty() ? EventTypes.MEMBER : type, reader.readTrustedString());
+            byte[] encoded = encodeKey(type.isEmpty() ? EventTypes.MEMBER : type, reader.readTrustedString());
+            encodedKeys.addString(encoded);
         }
     }
 
-    /** Returns the user key {@code index} from what {@link #writeKeys} wrote for {@code startIndex}. */
-    public static StateKey readUserKey(ByteReader reader, int startIndex, int index) {
-        reader.readVarint();
-        // Each key is a type and a state key.
-        for (int skippedCount = 0; skippedCount < 2 * (index - startIndex) + 1; skippedCount++) {
-            reader.skip(reader.readVarint());
-        }
-        return new StateKey(index, EventTypes.MEMBER, reader.readTrustedString());
+    private static byte[] encodeKey(String type, String stateKey) {
+        boolean isUser = type.equals(EventTypes.MEMBER);
+        ByteWriter writer = new ByteWriter(stateKey.length() + type.length() + 3).writeBoolean(isUser);
+        return (isUser ? writer : writer.writeString(type))
+                .writeString(stateKey)
+                .toByteArray();
+    }
+
+    private static StateKey decodeKey(int index, byte[] encoded) {
+        ByteReader reader = new ByteReader(encoded);
+        String type = reader.readBoolean() ? EventTypes.MEMBER : reader.readTrustedString();
+        return new StateKey(index, type, reader.readTrustedString());
     }
 }

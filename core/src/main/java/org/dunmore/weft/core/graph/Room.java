@@ -51,7 +51,7 @@ public final class Room {
         stateGraph = new StateGraph(
                 store,
                 number,
-                registry.caches.levelTables(),
+                registry.caches.state(),
                 position -> getEvent(position).getBody());
         log = new EventLog(store, number, registry.caches, stateGraph);
         chains = new Chains(store, number);

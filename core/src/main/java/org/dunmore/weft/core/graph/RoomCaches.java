@@ -1,9 +1,9 @@
 package org.dunmore.weft.core.graph;
 
-import org.dunmore.weft.core.auth.LevelTable;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.SizedCache;
-import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.state.StateCaches;
 
 /**
  * The caches and buffers that all rooms share, which bound the heap that history takes.
@@ -21,7 +21,7 @@ record RoomCaches(
         SizedCache<byte[]> textPages,
         SizedCache<int[]> idTables,
         SizedCache<int[]> pasts,
-        SizedCache<LevelTable> levelTables,
+        StateCaches state,
         RowWriter rowWriter,
         ByteWriter blockBuffer) {
     private static final int ROW_BYTES = 2 << 20;
@@ -30,7 +30,7 @@ record RoomCaches(
     private static final int PAST_BYTES = 1 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
-    RoomCaches() {
+    RoomCaches(PageCache pages) {
         this(
                 new SegmentCache(),
                 new SizedCache<>(ROW_BYTES, row -> ENTRY_OVERHEAD_BYTES + row.length),
@@ -38,7 +38,7 @@ record RoomCaches(
                 new SizedCache<>(TEXT_PAGE_BYTES, page -> ENTRY_OVERHEAD_BYTES + page.length),
                 new SizedCache<>(ID_TABLE_BYTES, table -> Integer.BYTES * table.length),
                 new SizedCache<>(PAST_BYTES, sequences -> ENTRY_OVERHEAD_BYTES + Integer.BYTES * sequences.length),
-                StateGraph.createLevelCache(),
+                new StateCaches(pages),
                 new RowWriter(),
                 new ByteWriter());
     }

@@ -43,7 +43,7 @@ public final class RoomRegistry {
 
     final EventCodec codec = new EventCodec();
 
-    final RoomCaches caches = new RoomCaches();
+    final RoomCaches caches;
 
     private final KeyValueStore store;
     private final ServerIdentity identity;
@@ -64,6 +64,7 @@ public final class RoomRegistry {
         this.store = store;
         this.identity = identity;
         this.wallClock = wallClock;
+        caches = new RoomCaches(store.createPageCache());
         Map<Integer, RoomId> storedRooms = new TreeMap<>();
         store.scanPrefix(Table.ROOMS.createKey(), (key, value) -> {
             storedRooms.put(new ByteReader(key, 1, key.length).readInt(), RoomId.read(new ByteReader(value)));

@@ -1,11 +1,16 @@
 package org.dunmore.weft.core.state;
 
+import static org.dunmore.weft.core.state.EventRecords.AUTH_INDEXES;
+import static org.dunmore.weft.core.state.EventRecords.CAUSAL_FLAG;
+import static org.dunmore.weft.core.state.EventRecords.FIRST_INBOUND_EDGE;
+import static org.dunmore.weft.core.state.EventRecords.FRONTIER_BEFORE;
+import static org.dunmore.weft.core.state.EventRecords.KEY_INDEX;
+import static org.dunmore.weft.core.state.EventRecords.NEXT_INBOUND_EDGES;
+import static org.dunmore.weft.core.state.EventRecords.REPLACED_INDEX;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparators;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
-import java.util.List;
 import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.MessageRestrictions;
@@ -14,6 +19,8 @@ import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventId;
@@ -34,23 +41,16 @@ final class AuthGraph {
     static final int JOIN_RULES_ROLE = 3;
     static final int ROLE_COUNT = 4;
 
-    /** Set in the stored timestamp of an event that is not a legacy event. */
-    private static final long CAUSAL_FLAG = 1L << 62;
-
     final StateKeyTable keys;
 
+    private final PageCache pages;
     private final WorkCounter work;
-    private final List<StateEvent> events = new ArrayList<>();
-    private final IntArrayList keyIndexes = new IntArrayList();
-    private final IntArrayList edgeTargets = new IntArrayList();
 
-    /** For each event, the head of the linked list of the edges that lead to it, newest first. */
-    private final IntArrayList firstInboundEdges = new IntArrayList();
+    /** An event's inbound edges are a linked list, newest first. */
+    private final EventRecords records;
 
-    private final IntArrayList nextInboundEdges = new IntArrayList();
-
-    /** By event index: the last {@link #updateAuthChain} call in which an added event cited the event. */
-    private long[] updateStamps = new long[0];
+    /** By event index, a long: the last {@link #updateAuthChain} call in which an added event cited the event. */
+    private final PagedIntArray updateStamps;
 
     private long updateCount;
 
@@ -60,51 +60,64 @@ final class AuthGraph {
         int selectAuthEvent(int index, int keyIndex, int role);
     }
 
-    AuthGraph(StateKeyTable keys, WorkCounter work) {
+    AuthGraph(StateKeyTable keys, EventRecords records, PageCache pages, WorkCounter work) {
         this.keys = keys;
+        this.records = records;
+        this.pages = pages;
         this.work = work;
+        updateStamps = createArray();
+    }
+
+    /** Returns an empty array for data that grows with the room's events or keys. */
+    PagedIntArray createArray() {
+        return new PagedIntArray(pages);
     }
 
     int size() {
-        return events.size();
+        return records.getSize();
     }
 
     /** Returns whether the room has a root that selects the ranked replay. */
     boolean isRanked() {
-        return !events.isEmpty() && events.getFirst().change.kind().isRankedCreate();
+        return records.isRanked();
     }
 
     StateEvent getEvent(int index) {
-        return events.get(index);
+        return records.getEvent(index);
     }
 
     @Nullable
     StateEvent findEvent(int index) {
-        return index == NONE ? null : events.get(index);
+        return index == NONE ? null : getEvent(index);
     }
 
-    // These two use elements(), because C1 does not inline getInt().
     int getKeyIndex(int index) {
-        return keyIndexes.elements()[index];
+        return records.getField(index, KEY_INDEX);
+    }
+
+    int getFrontierBefore(int index) {
+        return records.getField(index, FRONTIER_BEFORE);
+    }
+
+    int getReplacedIndex(int index) {
+        return records.getField(index, REPLACED_INDEX);
     }
 
     int getAuthIndex(int index, int role) {
-        return edgeTargets.elements()[index * ROLE_COUNT + role];
+        return records.getField(index, AUTH_INDEXES + role);
     }
 
     int getFirstInboundEdge(int index) {
-        return firstInboundEdges.getInt(index);
+        return records.getField(index, FIRST_INBOUND_EDGE);
     }
 
     int getNextInboundEdge(int edge) {
-        return nextInboundEdges.getInt(edge);
+        return records.getField(edge / ROLE_COUNT, NEXT_INBOUND_EDGES + edge % ROLE_COUNT);
     }
 
     /** Returns the levels that the power levels event {@code index} sets, or the room's defaults for NONE. */
     PowerLevels getPowerLevels(int index) {
-        return events.isEmpty()
-                ? PowerLevels.NONE
-                : events.get(Math.max(index, 0)).change.powerLevels();
+        return records.getPowerLevels(index);
     }
 
     /** Applies the authorization rules to {@code event}, with the auth events that {@code selector} chooses. */
@@ -156,42 +169,23 @@ final class AuthGraph {
             citesReplaced ? getIndex(replaced) : NONE,
             change.dependsOnJoinRule() ? getIndex(stateBefore.getByKeyIndex(StateKeyTable.JOIN_RULES_INDEX)) : NONE
         };
-        return appendEvent(
-                event.id(),
-                position,
-                event.timestamp() | (isLegacy ? 0 : CAUSAL_FLAG),
-                change,
-                frontierBefore,
-                replaced,
+        long storedTimestamp = event.timestamp() | (isLegacy ? 0 : CAUSAL_FLAG);
+        addEdges(
+                records.addRecord(event.id(), position, storedTimestamp, change, frontierBefore, getIndex(replaced)),
                 authIndexes);
+        return records.addUncommittedEvent(event.id(), change);
     }
 
-    private StateEvent appendEvent(
-            EventId id,
-            int position,
-            long storedTimestamp,
-            StateChange change,
-            int frontierBefore,
-            @Nullable StateEvent replaced,
-            int[] authIndexes) {
-        StateEvent event = new StateEvent(
-                size(),
-                id,
-                position,
-                storedTimestamp & ~CAUSAL_FLAG,
-                (storedTimestamp & CAUSAL_FLAG) == 0,
-                change,
-                frontierBefore,
-                replaced,
-                getPowerLevels(authIndexes[POWER_LEVELS_ROLE]));
-        for (int authIndex : authIndexes) {
-            nextInboundEdges.add(authIndex == NONE ? NONE : firstInboundEdges.set(authIndex, edgeTargets.size()));
-            edgeTargets.add(authIndex);
+    private void addEdges(int index, int[] authIndexes) {
+        records.setField(index, FIRST_INBOUND_EDGE, NONE);
+        for (int role = 0; role < ROLE_COUNT; role++) {
+            int authIndex = authIndexes[role];
+            records.setField(index, AUTH_INDEXES + role, authIndex);
+            if (authIndex != NONE) {
+                records.setField(index, NEXT_INBOUND_EDGES + role, getFirstInboundEdge(authIndex));
+                records.setField(authIndex, FIRST_INBOUND_EDGE, index * ROLE_COUNT + role);
+            }
         }
-        firstInboundEdges.add(NONE);
-        keyIndexes.add(change.key().index());
-        events.add(event);
-        return event;
     }
 
     static int getIndex(@Nullable StateEvent event) {
@@ -200,16 +194,13 @@ final class AuthGraph {
 
     /** Removes the events whose index is {@code size} or greater. */
     void truncate(int size) {
-        for (int edge = edgeTargets.size() - 1; edge >= size * ROLE_COUNT; edge--) {
-            if (edgeTargets.getInt(edge) != NONE) {
-                firstInboundEdges.set(edgeTargets.getInt(edge), nextInboundEdges.getInt(edge));
+        for (int edge = size() * ROLE_COUNT - 1; edge >= size * ROLE_COUNT; edge--) {
+            int authIndex = getAuthIndex(edge / ROLE_COUNT, edge % ROLE_COUNT);
+            if (authIndex != NONE) {
+                records.setField(authIndex, FIRST_INBOUND_EDGE, getNextInboundEdge(edge));
             }
         }
-        events.subList(size, events.size()).clear();
-        keyIndexes.size(size);
-        firstInboundEdges.size(size);
-        edgeTargets.size(size * ROLE_COUNT);
-        nextInboundEdges.size(size * ROLE_COUNT);
+        records.truncate(size);
     }
 
     /**
@@ -221,7 +212,7 @@ final class AuthGraph {
         PersistentBitSet.Editor chain = oldChain.edit();
         work.addOperations(added.size() + removed.size() + 10L, 40);
         // The auth events of added events stay in the chain, which spares most searches of inbound edges below.
-        updateStamps = LongArrays.grow(updateStamps, size());
+        updateStamps.ensureSize(2L * size());
         updateCount++;
         for (int i = 0; i < added.size(); i++) {
             int index = added.getInt(i);
@@ -230,8 +221,8 @@ final class AuthGraph {
             }
             for (int role = 0; role < ROLE_COUNT; role++) {
                 int authIndex = getAuthIndex(index, role);
-                if (authIndex != NONE && updateStamps[authIndex] != updateCount) {
-                    updateStamps[authIndex] = updateCount;
+                if (authIndex != NONE && !hasCurrentStamp(authIndex)) {
+                    updateStamps.setLong(2L * authIndex, updateCount);
                     if (!chain.contains(authIndex)) {
                         added.add(authIndex);
                     }
@@ -241,7 +232,7 @@ final class AuthGraph {
         // Descending order decides every citing event before its auth events, so each event is examined once.
         IntHeapPriorityQueue candidates = new IntHeapPriorityQueue(IntComparators.OPPOSITE_COMPARATOR);
         for (int i = 0; i < removed.size(); i++) {
-            if (updateStamps[removed.getInt(i)] != updateCount) {
+            if (!hasCurrentStamp(removed.getInt(i))) {
                 candidates.enqueue(removed.getInt(i));
             }
         }
@@ -252,9 +243,7 @@ final class AuthGraph {
                 chain.flip(index);
                 for (int role = 0; role < ROLE_COUNT; role++) {
                     int authIndex = getAuthIndex(index, role);
-                    if (authIndex != NONE
-                            && updateStamps[authIndex] != updateCount
-                            && !stateIndexes.contains(authIndex)) {
+                    if (authIndex != NONE && !hasCurrentStamp(authIndex) && !stateIndexes.contains(authIndex)) {
                         candidates.enqueue(authIndex);
                     }
                 }
@@ -262,6 +251,10 @@ final class AuthGraph {
             previous = index;
         }
         return chain.build();
+    }
+
+    private boolean hasCurrentStamp(int index) {
+        return updateStamps.getLong(2L * index) == updateCount;
     }
 
     private boolean isCitedFrom(int index, PersistentBitSet.Editor chain) {
@@ -276,16 +269,17 @@ final class AuthGraph {
 
     /** Writes the events from {@code startIndex} on. */
     void writeEvents(int startIndex, ByteWriter writer) {
-        writer.writeList(events.subList(startIndex, size()), (event, _) -> {
+        writer.writeVarint(size() - startIndex);
+        for (int index = startIndex; index < size(); index++) {
+            StateEvent event = getEvent(index);
             for (int role = 0; role < ROLE_COUNT; role++) {
                 writer.writeVarint(getAuthIndex(event.index, role) + 1L);
             }
             event.getId().write(writer);
-            writer.writeVarint(event.getPosition())
-                    .writeLong(event.getTimestamp() | (event.isLegacy ? 0 : CAUSAL_FLAG));
+            writer.writeVarint(event.getPosition()).writeLong(records.getStoredTimestamp(index));
             event.change.write(writer);
-            writer.writeVarint(event.frontierBefore).writeVarint(getIndex(event.replaced) + 1L);
-        });
+            writer.writeVarint(event.frontierBefore).writeVarint(getReplacedIndex(index) + 1L);
+        }
     }
 
     /** Appends the events that {@link #writeEvents} wrote. */
@@ -300,13 +294,13 @@ final class AuthGraph {
         for (int role = 0; role < ROLE_COUNT; role++) {
             authIndexes[role] = reader.readVarint() - 1;
         }
-        appendEvent(
+        int index = records.addRecord(
                 EventId.read(reader),
                 reader.readVarint(),
                 reader.readLong(),
-                StateChange.read(reader, keys, getPowerLevels(authIndexes[POWER_LEVELS_ROLE]), restrictions),
+                StateChange.read(reader, keys, restrictions),
                 reader.readVarint(),
-                findEvent(reader.readVarint() - 1),
-                authIndexes);
+                reader.readVarint() - 1);
+        addEdges(index, authIndexes);
     }
 }

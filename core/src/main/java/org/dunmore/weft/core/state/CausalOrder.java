@@ -1,7 +1,6 @@
 package org.dunmore.weft.core.state;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /**
@@ -18,20 +17,24 @@ final class CausalOrder {
     private final FrontierMerger merger;
     private final WorkCounter work;
 
-    /** By event index. Extended on demand. */
-    private final LongArrayList eventTimes = new LongArrayList();
+    /** By event index, a long. Extended on demand. */
+    private final PagedIntArray eventTimes;
 
     /** By event index: an ancestor in an earlier block of indexes, or NONE. Few are distinct, so their pasts stay cached. */
-    private final IntArrayList landmarks = new IntArrayList();
+    private final PagedIntArray landmarks;
 
-    /** By half of an even frontier ID: the greatest logical time of its elements. Extended on demand. */
-    private final LongArrayList frontierTimes = LongArrayList.of(0);
+    /** At each even frontier ID, a long: the greatest logical time of its elements. Extended on demand. */
+    private final PagedIntArray frontierTimes;
 
     CausalOrder(AuthGraph graph, FrontierTable table, FrontierMerger merger, WorkCounter work) {
         this.graph = graph;
         this.table = table;
         this.merger = merger;
         this.work = work;
+        eventTimes = graph.createArray();
+        landmarks = graph.createArray();
+        frontierTimes = graph.createArray();
+        frontierTimes.addLong(0);
     }
 
     /** Returns whether the event {@code ancestor} is a proper ancestor of the event {@code descendant}. */
@@ -72,22 +75,22 @@ final class CausalOrder {
     }
 
     long getLogicalTime(int index) {
-        while (eventTimes.size() <= index) {
+        while (landmarks.getSize() <= index) {
             indexNextEvent();
         }
-        return eventTimes.getLong(index);
+        return eventTimes.getLong(2L * index);
     }
 
     /** Discards the events and frontiers that a rollback removed. */
     void truncateIndex() {
-        eventTimes.size(Math.min(eventTimes.size(), graph.size()));
-        landmarks.size(eventTimes.size());
-        frontierTimes.size(Math.min(frontierTimes.size(), table.size() + 1));
+        eventTimes.truncate(2L * graph.size());
+        landmarks.truncate(graph.size());
+        frontierTimes.truncate(2L * (table.size() + 1));
     }
 
     private boolean isInLineage(int index, int startIndex) {
         return graph.getKeyIndex(index) == graph.getKeyIndex(startIndex)
-                && graph.getEvent(startIndex).findInLineage(graph.getEvent(index).lineageLength).index == index;
+                && graph.getEvent(startIndex).hasInLineage(graph.getEvent(index));
     }
 
     private boolean mayBeAncestor(int ancestor, int descendant) {
@@ -110,15 +113,15 @@ final class CausalOrder {
     }
 
     private void indexNextEvent() {
-        StateEvent event = graph.getEvent(eventTimes.size());
+        StateEvent event = graph.getEvent((int) landmarks.getSize());
         // A record refers only to events and records that existed before it.
-        while (!FrontierTable.isSingleton(event.frontierBefore) && 2 * frontierTimes.size() <= event.frontierBefore) {
-            frontierTimes.add(computeRecordTime(2 * frontierTimes.size()));
+        while (!FrontierTable.isSingleton(event.frontierBefore) && frontierTimes.getSize() <= event.frontierBefore) {
+            frontierTimes.addLong(computeRecordTime((int) frontierTimes.getSize()));
         }
-        eventTimes.add(Math.max(event.getTimestamp(), getFrontierTime(event.frontierBefore) + 1));
+        eventTimes.addLong(Math.max(event.getTimestamp(), getFrontierTime(event.frontierBefore) + 1));
         int parent = event.index == 0 ? AuthGraph.NONE : table.getNewestElement(event.frontierBefore);
         boolean isSameBlock = parent >= event.index - event.index % LANDMARK_BLOCK_LENGTH;
-        landmarks.add(isSameBlock ? landmarks.getInt(parent) : parent);
+        landmarks.addInt(isSameBlock ? landmarks.getInt(parent) : parent);
     }
 
     private long computeRecordTime(int frontier) {
@@ -131,12 +134,12 @@ final class CausalOrder {
         }
         long time = 0;
         for (int element : table.getListedElements(frontier)) {
-            time = Math.max(time, eventTimes.getLong(element));
+            time = Math.max(time, eventTimes.getLong(2L * element));
         }
         return time;
     }
 
     private long getFrontierTime(int frontier) {
-        return (FrontierTable.isSingleton(frontier) ? eventTimes : frontierTimes).getLong(frontier / 2);
+        return (FrontierTable.isSingleton(frontier) ? eventTimes : frontierTimes).getLong(frontier & ~1);
     }
 }

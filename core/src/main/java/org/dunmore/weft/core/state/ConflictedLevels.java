@@ -46,7 +46,7 @@ final class ConflictedLevels {
             int index = levelsEvents.getInt(i);
             PowerLevels.UserChanges changes = graph.getPowerLevels(index).getUserChanges();
             if (changes != null && isCovered(graph.getAuthIndex(index, POWER_LEVELS_ROLE))) {
-                conflicts.flags[index] |= COVERED;
+                conflicts.flags.setInt(index, conflicts.flags.getInt(index) | COVERED);
                 maxChangedLevel = Math.max(maxChangedLevel, changes.maxLevel());
                 for (int userIdHash : changes.userIdHashes()) {
                     changedUsers.add(userIdHash);

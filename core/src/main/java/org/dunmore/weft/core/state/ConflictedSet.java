@@ -3,11 +3,10 @@ package org.dunmore.weft.core.state;
 import static org.dunmore.weft.core.state.AuthGraph.NONE;
 import static org.dunmore.weft.core.state.AuthGraph.ROLE_COUNT;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.function.IntFunction;
 import org.dunmore.weft.core.auth.StateKeyTable;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /** The events that one resolution replays, and its partial state. One instance serves all resolutions of a room. */
@@ -24,7 +23,7 @@ final class ConflictedSet {
     IntArrayList events = new IntArrayList();
 
     /** By event index. Zero outside {@link #events}. */
-    byte[] flags = new byte[0];
+    final PagedIntArray flags;
 
     private final AuthGraph graph;
     private final WorkCounter work;
@@ -34,10 +33,12 @@ final class ConflictedSet {
     private final int[] baseSettings = new int[StateKeyTable.JOIN_RULES_INDEX + 1];
 
     /** By key index: 1 plus the index of the event in the partial state. All zero between resolutions. */
-    private int[] partialState = new int[0];
+    private final PagedIntArray partialState;
 
     ConflictedSet(AuthGraph graph, WorkCounter work) {
         this.graph = graph;
+        flags = graph.createArray();
+        partialState = graph.createArray();
         this.work = work;
     }
 
@@ -68,14 +69,14 @@ final class ConflictedSet {
     /** Discards the results of a replay, and adds {@code eventIndexes} to {@link #events}. The unconflicted keys stay. */
     void restartReplay(IntArrayList eventIndexes) {
         for (int i = 0; i < events.size(); i++) {
-            flags[events.getInt(i)] &= FIRST_REPLAY_FLAG - 1;
-            partialState[graph.getKeyIndex(events.getInt(i))] = 0;
+            flags.setInt(events.getInt(i), flags.getInt(events.getInt(i)) & (FIRST_REPLAY_FLAG - 1));
+            partialState.setInt(graph.getKeyIndex(events.getInt(i)), 0);
         }
         eventIndexes.forEach(this::addEvent);
     }
 
     boolean hasFlag(int index, int flag) {
-        return index != NONE && (flags[index] & flag) != 0;
+        return index != NONE && (flags.getInt(index) & flag) != 0;
     }
 
     IntArrayList listEvents(int keyIndex) {
@@ -89,19 +90,19 @@ final class ConflictedSet {
     }
 
     void addEvent(int index) {
-        if (flags[index] == 0) {
-            flags[index] = FULL_CONFLICTED;
+        if (flags.getInt(index) == 0) {
+            flags.setInt(index, FULL_CONFLICTED);
             events.add(index);
         }
     }
 
     /** Returns the index of the partial state's event for {@code keyIndex}, or NONE. */
     int getPartialEvent(int keyIndex) {
-        return partialState[keyIndex] - 1;
+        return partialState.getInt(keyIndex) - 1;
     }
 
     void setPartialEvent(int index) {
-        partialState[graph.getKeyIndex(index)] = index + 1;
+        partialState.setInt(graph.getKeyIndex(index), index + 1);
     }
 
     /** Returns the index of the event that every input state has for {@code keyIndex}, or NONE. */
@@ -116,8 +117,8 @@ final class ConflictedSet {
     RoomState finishResolution() {
         IntArrayList toggledIndexes = findChanges();
         for (int i = 0; i < events.size(); i++) {
-            flags[events.getInt(i)] = 0;
-            partialState[graph.getKeyIndex(events.getInt(i))] = 0;
+            flags.setInt(events.getInt(i), 0);
+            partialState.setInt(graph.getKeyIndex(events.getInt(i)), 0);
         }
         work.addOperations(events.size() + 7L, 150);
         events = new IntArrayList();
@@ -130,10 +131,10 @@ final class ConflictedSet {
             baseSettings[keyIndex] = AuthGraph.getIndex(base.getByKeyIndex(keyIndex));
         }
         events = initialEvents;
-        flags = ByteArrays.grow(flags, graph.size());
-        partialState = IntArrays.grow(partialState, graph.keys.size());
+        flags.ensureSize(graph.size());
+        partialState.ensureSize(graph.keys.size());
         for (int i = 0; i < events.size(); i++) {
-            flags[events.getInt(i)] = FULL_CONFLICTED;
+            flags.setInt(events.getInt(i), FULL_CONFLICTED);
         }
     }
 
@@ -142,10 +143,10 @@ final class ConflictedSet {
         IntArrayList commonEvents = new IntArrayList();
         for (int i = 0; i < conflicted.size(); i++) {
             int index = conflicted.getInt(i);
-            if (flags[index] == 0) {
+            if (flags.getInt(index) == 0) {
                 commonEvents.add(index);
             }
-            flags[index] = FULL_CONFLICTED | CONFLICTED;
+            flags.setInt(index, FULL_CONFLICTED | CONFLICTED);
         }
         events.addAll(commonEvents);
         addConflictedSubgraph(commonEvents, base.authChain);
@@ -163,8 +164,8 @@ final class ConflictedSet {
             int edge = graph.getFirstInboundEdge(commonEvents.getInt(i));
             for (; edge != NONE; edge = graph.getNextInboundEdge(edge)) {
                 int citing = edge / ROLE_COUNT;
-                if (flags[citing] == 0 && authChain.contains(citing)) {
-                    flags[citing] = REACHES_CONFLICTED;
+                if (flags.getInt(citing) == 0 && authChain.contains(citing)) {
+                    flags.setInt(citing, REACHES_CONFLICTED);
                     commonEvents.add(citing);
                 }
                 edgeCount++;
@@ -175,7 +176,7 @@ final class ConflictedSet {
             addAuthEvents(events, REACHES_CONFLICTED, FULL_CONFLICTED);
         }
         for (int i = conflictedCount; i < commonEvents.size(); i++) {
-            flags[commonEvents.getInt(i)] &= FULL_CONFLICTED;
+            flags.setInt(commonEvents.getInt(i), flags.getInt(commonEvents.getInt(i)) & FULL_CONFLICTED);
         }
     }
 
@@ -184,8 +185,8 @@ final class ConflictedSet {
         for (int i = 0; i < members.size(); i++) {
             for (int role = 0; role < ROLE_COUNT; role++) {
                 int authIndex = graph.getAuthIndex(members.getInt(i), role);
-                if (authIndex != NONE && (flags[authIndex] & (requiredFlag | memberFlag)) == requiredFlag) {
-                    flags[authIndex] |= (byte) memberFlag;
+                if (authIndex != NONE && (flags.getInt(authIndex) & (requiredFlag | memberFlag)) == requiredFlag) {
+                    flags.setInt(authIndex, flags.getInt(authIndex) | memberFlag);
                     members.add(authIndex);
                 }
             }
@@ -198,12 +199,13 @@ final class ConflictedSet {
         for (int i = 0; i < events.size(); i++) {
             int index = events.getInt(i);
             int keyIndex = graph.getKeyIndex(index);
-            boolean isSelected = partialState[keyIndex] == index + 1;
+            boolean isSelected = partialState.getInt(keyIndex) == index + 1;
             if (base.eventIndexes.contains(index)) {
-                if (!isSelected && (flags[index] & CONFLICTED) != 0) {
+                if (!isSelected && (flags.getInt(index) & CONFLICTED) != 0) {
                     toggledIndexes.add(index);
                 }
-            } else if (isSelected && ((flags[index] & CONFLICTED) != 0 || getUnconflictedEvent(keyIndex) == NONE)) {
+            } else if (isSelected
+                    && ((flags.getInt(index) & CONFLICTED) != 0 || getUnconflictedEvent(keyIndex) == NONE)) {
                 toggledIndexes.add(index);
             }
         }

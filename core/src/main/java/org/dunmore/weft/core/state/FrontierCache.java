@@ -22,6 +22,9 @@ final class FrontierCache<V> {
     /** Limits the entries, and separately the checkpoints, even if a hostile history lets no two values share memory. */
     private static final int MAX_UNSHARED_BYTES = 32 << 20;
 
+    /** Kept whatever their size. Without an entry, each event of a very large room would rebuild from the root. */
+    private static final int MIN_ENTRY_COUNT = 4;
+
     private static final int MAX_CHECKPOINTS = 32;
 
     /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
@@ -68,7 +71,7 @@ final class FrontierCache<V> {
             path.add(step);
             int newest = table.getNewestElement(step);
             step = FrontierTable.isSingleton(step)
-                    ? graph.getEvent(newest).frontierBefore
+                    ? graph.getFrontierBefore(newest)
                     : FrontierTable.getSingleton(newest);
         }
         int distance = 1;
@@ -94,7 +97,9 @@ final class FrontierCache<V> {
     private void putAndEvict(Int2ObjectLinkedOpenHashMap<V> map, int frontier, V value, int capacity) {
         map.putAndMoveToLast(frontier, value);
         int maxCount = Math.min(capacity, MIN_CAPACITY + graph.size() / STATE_EVENTS_PER_ENTRY);
-        while (map.size() > maxCount || (long) map.size() * maxValueBytes.getAsInt() > MAX_UNSHARED_BYTES) {
+        while (map.size() > maxCount
+                || (map.size() > MIN_ENTRY_COUNT
+                        && (long) map.size() * maxValueBytes.getAsInt() > MAX_UNSHARED_BYTES)) {
             map.removeFirst();
         }
     }

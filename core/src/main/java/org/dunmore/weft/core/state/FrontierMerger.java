@@ -226,12 +226,12 @@ final class FrontierMerger {
         IntOpenHashSet visitedInputs = new IntOpenHashSet(0);
         visitInputElements(frontier, new IntOpenHashSet(0), index -> {
             if (!past.contains(index)) {
-                stack.add(graph.getEvent(index).frontierBefore);
+                stack.add(graph.getFrontierBefore(index));
             }
         });
         IntConsumer addAncestor = index -> {
             if (past.add(index)) {
-                stack.add(graph.getEvent(index).frontierBefore);
+                stack.add(graph.getFrontierBefore(index));
             }
         };
         while (!stack.isEmpty()) {

@@ -1,16 +1,17 @@
 package org.dunmore.weft.core.state;
 
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.ByteStringList;
+import org.dunmore.weft.core.collection.InternTable;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.crypto.Sha256;
 
 /**
- * Interns frontiers in one byte array.
+ * Interns frontiers, in pages.
  *
  * <p>ID 0 is the empty frontier. An odd ID is a single state event and needs no record. Any other ID names a record
  * that lists the indexes of its elements. A <em>wide</em> frontier's record instead has a digest of that list and the
@@ -25,19 +26,22 @@ final class FrontierTable {
     /** Precedes the element count, which is never 0, in the record of a frontier that is not legacy. */
     private static final int CAUSAL_MARKER = 0;
 
-    // Peers choose the elements, so the hash is seeded. The seed affects no result or iteration order.
-    private final long hashSeed = HashCommon.murmurHash3((long) System.identityHashCode(this));
-    private final IntArrayList recordOffsets = new IntArrayList();
+    /** By record number, which is half of the ID less 1. */
+    private final InternTable identities;
+
+    private final ByteStringList inputLists;
+
+    /** For each record, its newest element, or the complement of that if the frontier is wide. */
+    private final PagedIntArray newestElements;
+
     private final ByteWriter identity = new ByteWriter();
     private final BitSet causalFrontiers = new BitSet();
 
-    private byte[] records = new byte[0];
-    private int recordBytes;
-
-    /** An open-addressing table of frontier IDs, with 0 in free buckets. */
-    private int[] buckets = new int[16];
-
-    private int indexedCount;
+    FrontierTable(PageCache pages) {
+        identities = new InternTable(pages);
+        inputLists = new ByteStringList(pages);
+        newestElements = new PagedIntArray(pages);
+    }
 
     static int getSingleton(int eventIndex) {
         return 2 * eventIndex + 1;
@@ -57,7 +61,7 @@ final class FrontierTable {
     }
 
     int size() {
-        return recordOffsets.size();
+        return identities.getSize();
     }
 
     boolean isLegacy(int frontier) {
@@ -71,18 +75,15 @@ final class FrontierTable {
 
     /** Returns the element with the greatest index. */
     int getNewestElement(int frontier) {
-        return isSingleton(frontier)
-                ? getSingletonElement(frontier)
-                : openIdentity(frontier).readVarint();
+        if (isSingleton(frontier)) {
+            return getSingletonElement(frontier);
+        }
+        int value = newestElements.getInt(getRecordNumber(frontier));
+        return value < 0 ? ~value : value;
     }
 
     boolean isWide(int frontier) {
-        if (isSingleton(frontier)) {
-            return false;
-        }
-        ByteReader reader = openIdentity(frontier);
-        reader.readVarint();
-        return readElementCount(reader) > MAX_LISTED_ELEMENTS;
+        return !isSingleton(frontier) && newestElements.getInt(getRecordNumber(frontier)) < 0;
     }
 
     /** Returns the elements, descending, of a frontier that is neither empty nor wide. */
@@ -90,7 +91,7 @@ final class FrontierTable {
         if (isSingleton(frontier)) {
             return new int[] {getSingletonElement(frontier)};
         }
-        ByteReader reader = openIdentity(frontier);
+        ByteReader reader = new ByteReader(identities.getBytes(getRecordNumber(frontier)));
         int newest = reader.readVarint();
         int[] elements = new int[readElementCount(reader)];
         elements[0] = newest;
@@ -102,9 +103,7 @@ final class FrontierTable {
 
     /** Returns the frontiers whose merge first produced the wide {@code frontier}. */
     IntArrayList getInputs(int frontier) {
-        ByteReader reader = openRecord(frontier);
-        reader.readSection();
-        ByteReader inputReader = reader.readSection();
+        ByteReader inputReader = new ByteReader(inputLists.getBytes(getRecordNumber(frontier)));
         IntArrayList inputs = new IntArrayList();
         while (inputReader.getRemaining() > 0) {
             inputs.add(inputReader.readVarint());
@@ -132,52 +131,52 @@ final class FrontierTable {
             identity.clear();
             identity.writeBytes(listing, 0, headerLength).writeBytes(Sha256.hash(listing));
         }
-        indexRecords();
-        int existing = buckets[findBucket(identity.getBuffer(), 0, identity.size())];
-        if (existing != 0) {
-            return existing;
+        byte[] identityBytes = identity.toByteArray();
+        int existing = identities.findNumber(identityBytes);
+        if (existing != InternTable.ABSENT) {
+            return 2 * (existing + 1);
         }
-        ByteWriter record = new ByteWriter().writeSizedBytes(identity.toByteArray());
-        ByteWriter inputSection = new ByteWriter(0);
+        ByteWriter inputList = new ByteWriter(0);
         if (isWide) {
-            inputs.forEach(inputSection::writeVarint);
+            inputs.forEach(inputList::writeVarint);
         }
-        record.writeSizedBytes(inputSection.toByteArray());
-        recordOffsets.add(recordBytes);
-        appendBytes(record.getBuffer(), 0, record.size());
-        indexRecords();
-        causalFrontiers.set(2 * size(), !isLegacy);
+        addRecord(identityBytes, inputList.toByteArray());
         return 2 * size();
     }
 
     /** Removes the records after the first {@code size}. */
     void truncate(int size) {
-        while (size() > size) {
-            // Records enter the table in ID order, so no probe sequence of an older one passes the newest.
-            buckets[findBucket(2 * size())] = 0;
-            recordBytes = recordOffsets.popInt();
-            indexedCount--;
-        }
+        identities.truncate(size);
+        inputLists.truncate(size);
+        newestElements.truncate(size);
     }
 
     /** Writes the records after the first {@code startCount}. */
     void writeRecords(int startCount, ByteWriter writer) {
-        int start = startCount == size() ? recordBytes : recordOffsets.getInt(startCount);
-        writer.writeVarint(recordBytes - start).writeBytes(records, start, recordBytes - start);
+        ByteWriter section = new ByteWriter();
+        for (int number = startCount; number < size(); number++) {
+            section.writeSizedBytes(identities.getBytes(number)).writeSizedBytes(inputLists.getBytes(number));
+        }
+        writer.writeSizedBytes(section.toByteArray());
     }
 
     /** Appends the records that {@link #writeRecords} wrote. */
     void readRecords(ByteReader reader) {
         ByteReader section = reader.readSection();
-        int offsetShift = recordBytes - section.getOffset();
-        appendBytes(section.getBuffer(), section.getOffset(), section.getRemaining());
         while (section.getRemaining() > 0) {
-            recordOffsets.add(section.getOffset() + offsetShift);
-            ByteReader header = section.readSection();
-            header.readVarint();
-            causalFrontiers.set(2 * size(), header.readVarint() == CAUSAL_MARKER);
-            section.skip(section.readVarint());
+            addRecord(section.readBytes(section.readVarint()), section.readBytes(section.readVarint()));
         }
+    }
+
+    private void addRecord(byte[] identityBytes, byte[] inputList) {
+        identities.indexString(identities.addString(identityBytes), identityBytes);
+        inputLists.addBytes(inputList);
+        ByteReader header = new ByteReader(identityBytes);
+        int newest = header.readVarint();
+        int value = header.readVarint();
+        causalFrontiers.set(2 * size(), value == CAUSAL_MARKER);
+        int elementCount = value == CAUSAL_MARKER ? header.readVarint() : value;
+        newestElements.addInt(elementCount > MAX_LISTED_ELEMENTS ? ~newest : newest);
     }
 
     private static int readElementCount(ByteReader reader) {
@@ -185,53 +184,7 @@ final class FrontierTable {
         return value == CAUSAL_MARKER ? reader.readVarint() : value;
     }
 
-    private void appendBytes(byte[] bytes, int offset, int length) {
-        records = ByteArrays.grow(records, recordBytes + length);
-        System.arraycopy(bytes, offset, records, recordBytes, length);
-        recordBytes += length;
-    }
-
-    /** Adds new records to {@link #buckets}. Loading leaves this to the first merge, which then hashes each once. */
-    private void indexRecords() {
-        if (2 * size() > buckets.length) {
-            buckets = new int[HashCommon.nextPowerOfTwo(2 * size())];
-            indexedCount = 0;
-        }
-        while (indexedCount < size()) {
-            int frontier = 2 * ++indexedCount;
-            buckets[findBucket(frontier)] = frontier;
-        }
-    }
-
-    private int findBucket(int frontier) {
-        ByteReader reader = openIdentity(frontier);
-        return findBucket(reader.getBuffer(), reader.getOffset(), reader.getOffset() + reader.getRemaining());
-    }
-
-    /** Returns the bucket of the frontier whose identity is that range of {@code bytes}, or else a free bucket. */
-    private int findBucket(byte[] bytes, int start, int end) {
-        long hash = hashSeed;
-        for (int i = start; i < end; i++) {
-            hash = HashCommon.mix(hash + bytes[i]);
-        }
-        int mask = buckets.length - 1;
-        int bucket = (int) hash & mask;
-        while (buckets[bucket] != 0) {
-            ByteReader other = openIdentity(buckets[bucket]);
-            int otherEnd = other.getOffset() + other.getRemaining();
-            if (Arrays.equals(bytes, start, end, other.getBuffer(), other.getOffset(), otherEnd)) {
-                break;
-            }
-            bucket = (bucket + 1) & mask;
-        }
-        return bucket;
-    }
-
-    private ByteReader openRecord(int frontier) {
-        return new ByteReader(records, recordOffsets.getInt(frontier / 2 - 1), recordBytes);
-    }
-
-    private ByteReader openIdentity(int frontier) {
-        return openRecord(frontier).readSection();
+    private static int getRecordNumber(int frontier) {
+        return frontier / 2 - 1;
     }
 }

@@ -4,10 +4,10 @@ import static org.dunmore.weft.core.state.AuthGraph.NONE;
 import static org.dunmore.weft.core.state.AuthGraph.ROLE_COUNT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.Arrays;
 import org.dunmore.weft.core.auth.StateKeyTable;
+import org.dunmore.weft.core.collection.PagedIntArray;
 
 /** The replay of unamended state resolution v2.1, which decides the verdicts of legacy events (docs/resolution.md). */
 final class LegacyReplay {
@@ -17,16 +17,17 @@ final class LegacyReplay {
     private final ConflictedSet conflicts;
 
     /** By event index: the event's index in the list that is being sorted. */
-    private int[] listIndexes = new int[0];
+    private final PagedIntArray listIndexes;
 
     LegacyReplay(AuthGraph graph, ConflictedSet conflicts) {
         this.graph = graph;
+        listIndexes = graph.createArray();
         this.conflicts = conflicts;
     }
 
     /** Builds the partial state of {@link #conflicts}. */
     void replayEvents() {
-        listIndexes = IntArrays.grow(listIndexes, graph.size());
+        listIndexes.ensureSize(graph.size());
         applyInPowerOrder(selectPowerPhase(conflicts.events));
         for (StateEvent event : EventOrder.sortByMainline(
                 graph,
@@ -43,7 +44,7 @@ final class LegacyReplay {
         for (int i = 0; i < fullSet.size(); i++) {
             int index = fullSet.getInt(i);
             if (graph.getEvent(index).change.isPowerEvent()) {
-                conflicts.flags[index] |= POWER_PHASE;
+                conflicts.flags.setInt(index, conflicts.flags.getInt(index) | POWER_PHASE);
                 selected.add(index);
             }
         }
@@ -58,7 +59,7 @@ final class LegacyReplay {
         StateEvent[] nodes = new StateEvent[count];
         for (int node = 0; node < count; node++) {
             nodes[node] = graph.getEvent(events.getInt(node));
-            listIndexes[events.getInt(node)] = node;
+            listIndexes.setInt(events.getInt(node), node);
         }
         int[] pendingCounts = new int[count];
         int[] firstEdges = new int[count];
@@ -71,10 +72,10 @@ final class LegacyReplay {
         for (int node = 0; node < count; node++) {
             for (int role = 0; role < ROLE_COUNT; role++) {
                 int authIndex = graph.getAuthIndex(events.getInt(node), role);
-                if (authIndex != NONE && (conflicts.flags[authIndex] & POWER_PHASE) != 0) {
+                if (authIndex != NONE && (conflicts.flags.getInt(authIndex) & POWER_PHASE) != 0) {
                     int edge = node * ROLE_COUNT + role;
-                    nextEdges[edge] = firstEdges[listIndexes[authIndex]];
-                    firstEdges[listIndexes[authIndex]] = edge;
+                    nextEdges[edge] = firstEdges[listIndexes.getInt(authIndex)];
+                    firstEdges[listIndexes.getInt(authIndex)] = edge;
                     pendingCounts[node]++;
                 }
             }

@@ -3,9 +3,9 @@ package org.dunmore.weft.core.state;
 import static org.dunmore.weft.core.state.AuthGraph.NONE;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /**
@@ -25,10 +25,11 @@ final class ReplayRegion {
     private IntArrayList indexes = new IntArrayList();
 
     /** By event index: 1 plus the slot, or 0 outside the region. Holds flags while the region is collected. */
-    private int[] slots = new int[0];
+    private final PagedIntArray slots;
 
     ReplayRegion(AuthGraph graph, FrontierTable table, FrontierMerger merger, WorkCounter work) {
         this.graph = graph;
+        slots = graph.createArray();
         this.table = table;
         this.merger = merger;
         this.work = work;
@@ -37,9 +38,9 @@ final class ReplayRegion {
     /** Replaces the region with that of {@code frontier}, whose input states have {@code canceled} events. */
     void collectEvents(int frontier, int[] elements, PersistentBitSet canceled) {
         for (int slot = 0; slot < size(); slot++) {
-            slots[getIndex(slot)] = 0;
+            slots.setInt(getIndex(slot), 0);
         }
-        slots = IntArrays.grow(slots, graph.size());
+        slots.ensureSize(graph.size());
         indexes = new IntArrayList();
 
         PersistentBitSet common = intersectPasts(merger.getPast(frontier), IntArrayList.wrap(elements));
@@ -54,9 +55,10 @@ final class ReplayRegion {
             IntArrayList oldestOpen = new IntArrayList();
             for (int i = 0; i < added.size(); i++) {
                 int index = added.getInt(i);
-                int parentFlags = index == 0 ? 0 : slots[table.getNewestElement(graph.getEvent(index).frontierBefore)];
+                int parentFlags =
+                        index == 0 ? 0 : slots.getInt(table.getNewestElement(graph.getEvent(index).frontierBefore));
                 boolean isOpen = !common.contains(index) || canceled.contains(index);
-                slots[index] = MEMBER | parentFlags | (isOpen ? OPEN_ANCESTRY : 0);
+                slots.setInt(index, MEMBER | parentFlags | (isOpen ? OPEN_ANCESTRY : 0));
                 if (parentFlags == 0) {
                     oldest.add(index);
                 }
@@ -73,7 +75,7 @@ final class ReplayRegion {
         }
         indexes.sort(null);
         for (int slot = 0; slot < size(); slot++) {
-            slots[getIndex(slot)] = slot + 1;
+            slots.setInt(getIndex(slot), slot + 1);
         }
         work.addOperations(size(), 50);
     }
@@ -92,7 +94,7 @@ final class ReplayRegion {
 
     /** Returns the slot of the event {@code index}, or NONE if that is NONE or outside the region. */
     int findSlot(int index) {
-        return index == NONE ? NONE : slots[index] - 1;
+        return index == NONE ? NONE : slots.getInt(index) - 1;
     }
 
     /** Returns the elements of {@code events} that are ancestors of every event of {@code descendants}. */

@@ -8,14 +8,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.collection.PersistentArray;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.collection.PersistentIntArray;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable map from type and state key to state event. Related states share most of their memory. */
 public final class RoomState {
     public static final RoomState EMPTY = new RoomState(
-            new StateKeyTable(_ -> {
-                throw new IllegalStateException("the empty state has no stored keys");
-            }),
-            new PersistentArray<>(),
-            0,
-            PersistentBitSet.EMPTY,
-            PersistentBitSet.EMPTY,
-            EventMarks.EMPTY);
+            null, new PersistentIntArray(), 0, PersistentBitSet.EMPTY, PersistentBitSet.EMPTY, EventMarks.EMPTY);
 
     /** The indexes of this state's events. */
     final PersistentBitSet eventIndexes;
@@ -41,19 +35,23 @@ public final class RoomState {
     /** Empty unless the room uses the ranked replay. */
     final EventMarks marks;
 
-    private final StateKeyTable keys;
-    private final PersistentArray<StateEvent> eventsByKey;
+    /** Null only in {@link #EMPTY}. */
+    private final @Nullable AuthGraph graph;
+
+    /** By key index, the index of the event. */
+    private final PersistentIntArray eventsByKey;
+
     private final int size;
 
     private RoomState(
-            StateKeyTable keys,
-            PersistentArray<StateEvent> eventsByKey,
+            @Nullable AuthGraph graph,
+            PersistentIntArray eventsByKey,
             int size,
             PersistentBitSet eventIndexes,
             PersistentBitSet authChain,
             EventMarks marks) {
         this.marks = marks;
-        this.keys = keys;
+        this.graph = graph;
         this.eventsByKey = eventsByKey;
         this.size = size;
         this.eventIndexes = eventIndexes;
@@ -65,12 +63,12 @@ public final class RoomState {
     }
 
     public @Nullable StateEvent get(String type, String stateKey) {
-        StateKey key = keys.findKey(type, stateKey);
+        StateKey key = graph == null ? null : graph.keys.findKey(type, stateKey);
         return key == null ? null : getByKeyIndex(key.index());
     }
 
     public Membership getMembership(String userId) {
-        StateKey user = keys.findUser(userId);
+        StateKey user = graph == null ? null : graph.keys.findUser(userId);
         return user == null ? Membership.NONE : getMembership(user);
     }
 
@@ -104,12 +102,22 @@ public final class RoomState {
         forEachDifference(EMPTY, (_, event) -> visitor.accept(requireNonNull(event)));
     }
 
+    /** Returns the events that match {@code filter}, in the order of the log. The list takes 4 bytes for each. */
+    public List<StateEvent> listEvents(Predicate<StateEvent> filter) {
+        if (graph == null) {
+            return List.of();
+        }
+        IntArrayList indexes = eventIndexes.toList();
+        indexes.removeIf((int index) -> !filter.test(requireNonNull(findEvent(index))));
+        indexes.trim();
+        return new StateEventList(graph, indexes);
+    }
+
     /** Visits the old and the new event of each key that differs from {@code older}, a state of the same graph. */
     public void forEachDifference(RoomState older, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> oldAndNew) {
-        eventsByKey.visitDifferences(older.eventsByKey, (_, oldEvent, newEvent) -> {
-            oldAndNew.accept(oldEvent, newEvent);
-            return true;
-        });
+        eventsByKey.visitDifferences(
+                older.eventsByKey,
+                (_, oldIndex, newIndex) -> oldAndNew.accept(older.findEvent(oldIndex), findEvent(newIndex)));
     }
 
     /** Returns the SHA-256 of the IDs of this state's events, concatenated in ascending order. */
@@ -124,7 +132,11 @@ public final class RoomState {
 
     @Nullable
     StateEvent getByKeyIndex(int keyIndex) {
-        return eventsByKey.get(keyIndex);
+        return findEvent(eventsByKey.get(keyIndex));
+    }
+
+    private @Nullable StateEvent findEvent(int index) {
+        return index == PersistentIntArray.ABSENT ? null : requireNonNull(graph).getEvent(index);
     }
 
     Membership getMembership(StateKey user) {
@@ -139,7 +151,7 @@ public final class RoomState {
         if (toggledIndexes.isEmpty()) {
             return this;
         }
-        PersistentArray.Editor<StateEvent> newEvents = eventsByKey.edit();
+        PersistentIntArray.Editor newEvents = eventsByKey.edit();
         PersistentBitSet.Editor newIndexes = eventIndexes.edit();
         IntArrayList removed = new IntArrayList(toggledIndexes.size());
         IntArrayList added = new IntArrayList(toggledIndexes.size());
@@ -148,19 +160,19 @@ public final class RoomState {
             newIndexes.flip(index);
             if (eventIndexes.contains(index)) {
                 removed.add(index);
-                newEvents.set(graph.getKeyIndex(index), null);
+                newEvents.set(graph.getKeyIndex(index), PersistentIntArray.ABSENT);
             } else {
                 added.add(index);
             }
         }
         for (int i = 0; i < added.size(); i++) {
             int index = added.getInt(i);
-            newEvents.set(graph.getKeyIndex(index), graph.getEvent(index));
+            newEvents.set(graph.getKeyIndex(index), index);
         }
         int newSize = size + added.size() - removed.size();
         PersistentBitSet indexes = newIndexes.build();
         return new RoomState(
-                graph.keys,
+                graph,
                 newEvents.build(),
                 newSize,
                 indexes,
@@ -169,6 +181,6 @@ public final class RoomState {
     }
 
     RoomState replaceMarks(EventMarks newMarks) {
-        return new RoomState(keys, eventsByKey, size, eventIndexes, authChain, newMarks);
+        return new RoomState(graph, eventsByKey, size, eventIndexes, authChain, newMarks);
     }
 }

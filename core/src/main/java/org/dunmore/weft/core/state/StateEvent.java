@@ -8,7 +8,10 @@ import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventId;
 import org.jspecify.annotations.Nullable;
 
-/** An accepted state event, without its content. Each has one instance, so identity is equality. */
+/**
+ * An accepted state event, without its content. An event can have several instances, which are equal. An instance refers to
+ * no other, so holding it retains no history.
+ */
 public final class StateEvent {
     private static final long UNKNOWN_LEVEL = Long.MIN_VALUE;
 
@@ -20,17 +23,11 @@ public final class StateEvent {
 
     final StateChange change;
     final int frontierBefore;
-    final PowerLevels levelsBefore;
 
-    /** The event with the same key in the state before this one. */
-    final @Nullable StateEvent replaced;
-
-    /** The number of events in the <em>lineage</em>: this event, {@link #replaced}, the event that it replaced, and so on. */
+    /** The number of events in the <em>lineage</em>: this event, the event that it replaced, the one that that replaced, and so on. */
     final int lineageLength;
 
-    /** A skew-binary jump pointer along the lineage, for searches in logarithmic time. */
-    final @Nullable StateEvent lineageJump;
-
+    private final EventRecords records;
     private final EventId id;
     private final long timestamp;
 
@@ -40,31 +37,22 @@ public final class StateEvent {
     /** Computed at the first use, so that loading a room reads no table of levels. */
     private long senderLevel = UNKNOWN_LEVEL;
 
-    StateEvent(
-            int index,
-            EventId id,
-            int position,
-            long timestamp,
-            boolean isLegacy,
-            StateChange change,
-            int frontierBefore,
-            @Nullable StateEvent replaced,
-            PowerLevels levelsBefore) {
+    StateEvent(EventRecords records, int index, EventId id, StateChange change) {
+        this.records = records;
         this.index = index;
         this.id = id;
-        this.position = position;
-        this.timestamp = timestamp;
-        this.isLegacy = isLegacy;
         this.change = change;
-        this.frontierBefore = frontierBefore;
-        this.replaced = replaced;
-        this.levelsBefore = levelsBefore;
-        lineageLength = getLineageLength(replaced) + 1;
-        StateEvent jump = replaced == null ? null : replaced.lineageJump;
-        lineageJump = jump != null
-                        && getLineageLength(replaced) + getLineageLength(jump.lineageJump) == 2 * jump.lineageLength
-                ? jump.lineageJump
-                : replaced;
+        long storedTimestamp = records.getStoredTimestamp(index);
+        timestamp = storedTimestamp & ~EventRecords.CAUSAL_FLAG;
+        isLegacy = (storedTimestamp & EventRecords.CAUSAL_FLAG) == 0;
+        frontierBefore = records.getField(index, EventRecords.FRONTIER_BEFORE);
+        lineageLength = records.getLineageLength(index);
+        position = records.getField(index, EventRecords.POSITION);
+    }
+
+    /** Returns the argument for {@link StateGraph#getEvent}. */
+    public int getIndex() {
+        return index;
     }
 
     public EventId getId() {
@@ -78,6 +66,7 @@ public final class StateEvent {
 
     void shiftPosition(int distance) {
         position += distance;
+        records.setField(index, EventRecords.POSITION, position);
     }
 
     public String getType() {
@@ -99,18 +88,18 @@ public final class StateEvent {
     /** Returns the sender's power level in the state before this event. */
     long getSenderLevel() {
         if (senderLevel == UNKNOWN_LEVEL) {
-            senderLevel = levelsBefore.getUserLevel(change.sender());
+            senderLevel = getLevelsBefore().getUserLevel(change.sender());
         }
         return senderLevel;
     }
 
     PowerLevels getLevelsBefore() {
-        return levelsBefore;
+        return records.getLevelsBefore(index);
     }
 
     @Nullable
     StateEvent getLineageJump() {
-        return lineageJump;
+        return findLinkedEvent(EventRecords.LINEAGE_JUMP);
     }
 
     /** Returns NONE unless this is a member event. */
@@ -130,7 +119,7 @@ public final class StateEvent {
 
     /** Returns the event with the same type and state key in the state before this event. */
     public @Nullable StateEvent getReplacedEvent() {
-        return replaced;
+        return findLinkedEvent(EventRecords.REPLACED_INDEX);
     }
 
     /** Returns whether this sets the levels, the join rule or a seal, or removes a user other than its sender. */
@@ -140,7 +129,7 @@ public final class StateEvent {
 
     /** Returns whether {@code event} is this event, the one that it replaced, the one that that replaced, and so on. */
     public boolean hasInLineage(StateEvent event) {
-        return findInLineage(event.lineageLength).equals(event);
+        return records.findInLineage(index, event.lineageLength) == event.index;
     }
 
     /** Returns whether the event at {@code otherPosition} is in the lineage, and is not this event. */
@@ -151,32 +140,32 @@ public final class StateEvent {
 
     /** Returns the newest event of the lineage that fails {@code condition}, which must hold for a prefix of it, or null. */
     public @Nullable StateEvent skipInLineage(Predicate<StateEvent> condition) {
-        return condition.test(this) ? findOldestInLineage(condition).replaced : this;
+        return condition.test(this) ? findOldestInLineage(condition).getReplacedEvent() : this;
     }
 
     /** Returns the last event of the lineage's prefix for which {@code condition} holds. It must hold for this event. */
     StateEvent findOldestInLineage(Predicate<StateEvent> condition) {
         StateEvent event = this;
         while (true) {
-            if (event.lineageJump != null && condition.test(event.lineageJump)) {
-                event = event.lineageJump;
-            } else if (event.replaced != null && condition.test(event.replaced)) {
-                event = event.replaced;
-            } else {
-                return event;
+            StateEvent next = event.getLineageJump();
+            if (next == null || !condition.test(next)) {
+                next = event.getReplacedEvent();
+                if (next == null || !condition.test(next)) {
+                    return event;
+                }
             }
+            event = next;
         }
     }
 
     /** Returns the event of the lineage whose own lineage has {@code length} events, or this one if that is greater. */
     StateEvent findInLineage(int length) {
-        StateEvent event = this;
-        while (event.replaced != null && event.lineageLength > length) {
-            event = event.lineageJump != null && event.lineageJump.lineageLength >= length
-                    ? event.lineageJump
-                    : event.replaced;
-        }
-        return event;
+        return records.getEvent(records.findInLineage(index, length));
+    }
+
+    private @Nullable StateEvent findLinkedEvent(int field) {
+        int linkedIndex = records.getField(index, field);
+        return linkedIndex == AuthGraph.NONE ? null : records.getEvent(linkedIndex);
     }
 
     static int getLineageLength(@Nullable StateEvent event) {
@@ -189,6 +178,16 @@ public final class StateEvent {
 
     static JoinRule getJoinRule(@Nullable StateEvent joinRulesEvent) {
         return joinRulesEvent == null ? JoinRule.INVITE : joinRulesEvent.change.joinRule();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StateEvent event && index == event.index && id.equals(event.id);
+    }
+
+    @Override
+    public int hashCode() {
+        return index;
     }
 
     @Override

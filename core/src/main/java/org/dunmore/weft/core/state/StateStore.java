@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class StateStore {
     private static final int MAX_CACHED_STATES = 1024;
 
+    /** Limits the temporary heap of a rebuild. */
+    private static final int MAX_DELTAS_PER_BATCH = 16_384;
+
     private final KeyValueStore store;
     private final int roomNumber;
     private final AuthGraph graph;
@@ -56,7 +59,7 @@ final class StateStore {
                 graph,
                 table,
                 MAX_CACHED_STATES,
-                () -> 6 * graph.keys.getLoadedCount() + graph.size() / 3,
+                () -> 6 * Math.min(graph.keys.size(), graph.size()) + graph.size() / 3,
                 RoomState.EMPTY);
     }
 
@@ -169,7 +172,16 @@ final class StateStore {
                 || followedFrontiers.get(frontier);
     }
 
+    /** {@code frontiers} is a chain of bases, newest first. */
     private RoomState applyDeltas(RoomState base, IntList frontiers) {
+        RoomState state = base;
+        for (int end = frontiers.size(); end > 0; end -= MAX_DELTAS_PER_BATCH) {
+            state = applyDeltaBatch(state, frontiers.subList(Math.max(0, end - MAX_DELTAS_PER_BATCH), end));
+        }
+        return state;
+    }
+
+    private RoomState applyDeltaBatch(RoomState base, IntList frontiers) {
         IntOpenHashSet toggled = new IntOpenHashSet();
         IntConsumer toggleEvent = index -> {
             work.addOperations(1, 40);
@@ -191,10 +203,10 @@ final class StateStore {
      */
     private void visitDelta(int frontier, IntConsumer visitor) {
         if (FrontierTable.isSingleton(frontier)) {
-            StateEvent event = graph.getEvent(FrontierTable.getSingletonElement(frontier));
-            visitor.accept(event.index);
-            if (event.replaced != null) {
-                visitor.accept(event.replaced.index);
+            int index = FrontierTable.getSingletonElement(frontier);
+            visitor.accept(index);
+            if (graph.getReplacedIndex(index) != AuthGraph.NONE) {
+                visitor.accept(graph.getReplacedIndex(index));
             }
             return;
         }

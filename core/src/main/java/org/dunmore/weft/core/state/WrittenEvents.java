@@ -3,8 +3,7 @@ package org.dunmore.weft.core.state;
 import static org.dunmore.weft.core.state.AuthGraph.NONE;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /** The events that one replay has written to each key of the partial state, so that no ancestor overwrites them. */
@@ -17,14 +16,17 @@ final class WrittenEvents {
     private final Int2ObjectOpenHashMap<PersistentBitSet.Editor> pastsByKey = new Int2ObjectOpenHashMap<>(0);
 
     /** By event index: the event written to its key before it, or NONE if {@link #pastsByKey} covers all those. */
-    private int[] previousEvents = new int[0];
+    private final PagedIntArray previousEvents;
 
     // By key index: the maxima over the written events. No ancestor of one reaches either.
-    private int[] maxIndexes = new int[0];
-    private long[] maxLogicalTimes = new long[0];
+    private final PagedIntArray maxIndexes;
+    private final PagedIntArray maxLogicalTimes;
 
     WrittenEvents(AuthGraph graph, CausalOrder causalOrder) {
         this.graph = graph;
+        previousEvents = graph.createArray();
+        maxIndexes = graph.createArray();
+        maxLogicalTimes = graph.createArray();
         this.causalOrder = causalOrder;
     }
 
@@ -34,19 +36,19 @@ final class WrittenEvents {
      * @param lastWritten the last event of that key that this replay added, or NONE
      */
     boolean addUnlessSuperseded(int index, int lastWritten) {
-        previousEvents = IntArrays.grow(previousEvents, graph.size());
-        maxIndexes = IntArrays.grow(maxIndexes, graph.keys.size());
-        maxLogicalTimes = LongArrays.grow(maxLogicalTimes, graph.keys.size());
+        previousEvents.ensureSize(graph.size());
+        maxIndexes.ensureSize(graph.keys.size());
+        maxLogicalTimes.ensureSize(2L * graph.keys.size());
         int keyIndex = graph.getKeyIndex(index);
         long logicalTime = causalOrder.getLogicalTime(index);
-        int maxIndex = lastWritten == NONE ? index : maxIndexes[keyIndex];
-        long maxLogicalTime = lastWritten == NONE ? logicalTime : maxLogicalTimes[keyIndex];
+        int maxIndex = lastWritten == NONE ? index : maxIndexes.getInt(keyIndex);
+        long maxLogicalTime = lastWritten == NONE ? logicalTime : maxLogicalTimes.getLong(2L * keyIndex);
         if (index < maxIndex && logicalTime < maxLogicalTime && hasWrittenDescendant(index, lastWritten)) {
             return false;
         }
-        previousEvents[index] = lastWritten;
-        maxIndexes[keyIndex] = Math.max(index, maxIndex);
-        maxLogicalTimes[keyIndex] = Math.max(logicalTime, maxLogicalTime);
+        previousEvents.setInt(index, lastWritten);
+        maxIndexes.setInt(keyIndex, Math.max(index, maxIndex));
+        maxLogicalTimes.setLong(2L * keyIndex, Math.max(logicalTime, maxLogicalTime));
         return true;
     }
 
@@ -57,7 +59,7 @@ final class WrittenEvents {
 
     private boolean hasWrittenDescendant(int index, int lastWritten) {
         int listLength = 0;
-        for (int written = lastWritten; written != NONE; written = previousEvents[written]) {
+        for (int written = lastWritten; written != NONE; written = previousEvents.getInt(written)) {
             if (causalOrder.isAncestor(index, written)) {
                 return true;
             }
@@ -74,9 +76,9 @@ final class WrittenEvents {
         PersistentBitSet.Editor past = pastsByKey.computeIfAbsent(
                 graph.getKeyIndex(lastWritten),
                 _ -> causalOrder.getPast(lastWritten).edit());
-        for (int written = lastWritten; written != NONE; written = previousEvents[written]) {
+        for (int written = lastWritten; written != NONE; written = previousEvents.getInt(written)) {
             causalOrder.addPast(past, written);
         }
-        previousEvents[lastWritten] = NONE;
+        previousEvents.setInt(lastWritten, NONE);
     }
 }

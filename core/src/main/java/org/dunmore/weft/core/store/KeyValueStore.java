@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.dunmore.weft.core.collection.MemorySwapFile;
+import org.dunmore.weft.core.collection.PageCache;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ public interface KeyValueStore {
      * store that commits then discards those writes, and its owner reloads. The caller rethrows {@code cause}.
      */
     default void abortWrites(Throwable cause) {}
+
+    /** Returns a new cache for data that is derived from this store, with a swap file on the store's kind of medium. */
+    default PageCache createPageCache() {
+        return new PageCache(new MemorySwapFile(), PageCache.DEFAULT_MAX_BYTES, 0);
+    }
 
     /** Visits the keys that start with {@code prefix}, ascending. */
     default void scanPrefix(byte[] prefix, Visitor visitor) {

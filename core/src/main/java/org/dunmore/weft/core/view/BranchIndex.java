@@ -2,7 +2,6 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,7 +20,9 @@ final class BranchIndex {
 
     /** Events must be added in the order of the log. */
     void addEvent(StateEvent event) {
-        branches.computeIfAbsent(room.getEvent(event.getPosition()).getBranchIndex(), _ -> new ArrayList<>(1))
+        branches.computeIfAbsent(
+                        room.getEvent(event.getPosition()).getBranchIndex(),
+                        _ -> room.getStateGraph().createEventList())
                 .add(event);
     }
 

@@ -53,7 +53,7 @@ public final class RightRevocations {
     private final Map<BranchQuery, BitSet> nonDemotions = new HashMap<>();
 
     private final BranchIndex allCandidates;
-    private final NewestGrants newestGrants = new NewestGrants();
+    private final NewestGrants newestGrants;
     private final RepairEvents repairEvents;
     private final Promotions promotions;
     private int indexedCount;
@@ -62,6 +62,7 @@ public final class RightRevocations {
         this.room = room;
         this.ancestry = ancestry;
         allCandidates = new BranchIndex(room);
+        newestGrants = new NewestGrants(room.getStateGraph());
         repairEvents = new RepairEvents(room);
         promotions = new Promotions(room, this);
     }

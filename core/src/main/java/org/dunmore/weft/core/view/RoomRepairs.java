@@ -32,7 +32,7 @@ final class RoomRepairs {
 
     /** A local user's event that may be a revocation. Its content is read only once it has left the lineage of its key. */
     private static final class Candidate {
-        final StateEvent event;
+        final int eventIndex;
         final RevocationKind kind;
 
         @Nullable
@@ -44,7 +44,7 @@ final class RoomRepairs {
         boolean isObsolete;
 
         Candidate(StateEvent event, RevocationKind kind) {
-            this.event = event;
+            eventIndex = event.getIndex();
             this.kind = kind;
         }
     }
@@ -100,8 +100,9 @@ final class RoomRepairs {
             StateEvent event = graph.getEvent(scannedCount);
             Key key = new Key(event.getType(), event.getStateKey());
             RevocationKind kind = RevocationKind.findKind(event);
-            List<StateEvent> keyEvents =
-                    kind == null ? eventsByKey.get(key) : eventsByKey.computeIfAbsent(key, _ -> new ArrayList<>(1));
+            List<StateEvent> keyEvents = kind == null
+                    ? eventsByKey.get(key)
+                    : eventsByKey.computeIfAbsent(key, _ -> graph.createEventList());
             if (keyEvents != null) {
                 keyEvents.add(event);
             }
@@ -138,7 +139,7 @@ final class RoomRepairs {
         }
         for (int stepCount = 0; stepCount < MAX_STEPS_PER_POLL && hasUnfinishedPass(); ) {
             Candidate candidate = candidates.get(remainingCount - 1);
-            StateEvent event = candidate.event;
+            StateEvent event = getEvent(candidate);
             StateEvent current =
                     room.getStateGraph().getStateEvent(room.getCurrentFrontier(), event.getType(), event.getStateKey());
             if (current != null && current.hasInLineage(event)) {
@@ -162,6 +163,10 @@ final class RoomRepairs {
         return null;
     }
 
+    private StateEvent getEvent(Candidate candidate) {
+        return room.getStateGraph().getEvent(candidate.eventIndex);
+    }
+
     private void startPass() {
         candidates.removeIf(candidate -> candidate.isObsolete);
         remainingCount = candidates.size();
@@ -171,7 +176,7 @@ final class RoomRepairs {
     }
 
     private KeyHistory getHistory(Candidate candidate) {
-        Key key = new Key(candidate.event.getType(), candidate.event.getStateKey());
+        Key key = new Key(getEvent(candidate).getType(), getEvent(candidate).getStateKey());
         return histories.computeIfAbsent(
                 new HistoryKey(key, candidate.kind),
                 _ -> new KeyHistory(
@@ -180,7 +185,8 @@ final class RoomRepairs {
 
     private @Nullable EventBody createRepair(Candidate candidate, KeyHistory history, @Nullable StateEvent current) {
         if (candidate.revocation == null) {
-            candidate.revocation = new LocalRevocation(views.getView(room), history, candidate.event, candidate.kind);
+            candidate.revocation =
+                    new LocalRevocation(views.getView(room), history, getEvent(candidate), candidate.kind);
         }
         LocalRevocation revocation = candidate.revocation;
         if (!revocation.hasTargets()) {
@@ -230,17 +236,17 @@ final class RoomRepairs {
     private void reportObstacle(Candidate candidate, Obstacle obstacle) {
         if (!candidate.isReported) {
             candidate.isReported = true;
-            obstacleListener.accept(candidate.event, obstacle);
+            obstacleListener.accept(getEvent(candidate), obstacle);
         }
     }
 
     /** Concurrent repairs of the power levels overwrite each other, so the delay doubles and differs among revocations. */
-    private static long computeDelayMillis(Candidate candidate) {
+    private long computeDelayMillis(Candidate candidate) {
         int exponent = candidate.attemptCount - MAX_UNDELAYED_REPAIRS;
         if (exponent < 0) {
             return 0;
         }
         long halfDelayMillis = Math.min(MIN_DELAY_MILLIS << exponent, MAX_DELAY_MILLIS / 2);
-        return halfDelayMillis + Math.floorMod(candidate.event.getId().hashCode(), halfDelayMillis);
+        return halfDelayMillis + Math.floorMod(getEvent(candidate).getId().hashCode(), halfDelayMillis);
     }
 }

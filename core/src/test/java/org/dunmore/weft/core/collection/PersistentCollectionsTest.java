@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.collection;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.core.collection.PersistentIntArray.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -20,16 +21,16 @@ class PersistentCollectionsTest {
 
     @Test
     void arrayVersionsMatchMaps() {
-        List<PersistentArray<Integer>> arrays = new ArrayList<>(List.of(new PersistentArray<>()));
+        List<PersistentIntArray> arrays = new ArrayList<>(List.of(new PersistentIntArray()));
         List<Map<Integer, Integer>> models = new ArrayList<>(List.of(Map.of()));
         for (int version = 1; version < VERSION_COUNT; version++) {
             int base = random.nextInt(version);
-            PersistentArray.Editor<Integer> editor = arrays.get(base).edit();
+            PersistentIntArray.Editor editor = arrays.get(base).edit();
             Map<Integer, Integer> model = new HashMap<>(models.get(base));
             for (int i = 0; i < 10; i++) {
                 int index = random.nextInt(1 << random.nextInt(20));
                 Integer value = i % 3 == 0 ? null : random.nextInt(1000);
-                editor.set(index, value);
+                editor.set(index, value == null ? ABSENT : value);
                 model.compute(index, (_, _) -> value);
             }
             arrays.add(editor.build());
@@ -38,12 +39,13 @@ class PersistentCollectionsTest {
         for (int version = 0; version < VERSION_COUNT; version++) {
             int other = random.nextInt(VERSION_COUNT);
             Map<Integer, Integer> patched = new HashMap<>(models.get(other));
-            PersistentArray<Integer> array = arrays.get(version);
+            PersistentIntArray array = arrays.get(version);
             array.visitDifferences(arrays.get(other), (index, oldValue, newValue) -> {
-                assertThat(oldValue).isEqualTo(patched.get(index)).isNotEqualTo(newValue);
+                assertThat(oldValue)
+                        .isEqualTo(patched.getOrDefault(index, ABSENT))
+                        .isNotEqualTo(newValue);
                 assertThat(array.get(index)).isEqualTo(newValue);
-                patched.compute(index, (_, _) -> newValue);
-                return true;
+                patched.compute(index, (_, _) -> newValue == ABSENT ? null : newValue);
             });
             assertThat(patched).isEqualTo(models.get(version));
         }

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.collection.MemorySwapFile;
+import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,7 @@ class StateGraphPropertyTest {
     private Random random;
     private List<ReferenceEvent> history;
     private RandomHistory generator;
+    private int openCount;
     private StateGraph graph;
 
     private record Frontier(Set<ReferenceEvent> elements, boolean isLegacy) {}
@@ -65,7 +68,7 @@ class StateGraphPropertyTest {
 
     private void replayHistory() {
         MemoryStore store = new MemoryStore();
-        graph = new StateGraph(store, 7);
+        graph = openGraph(store);
         frontiersAfter.clear();
         frontierIds.clear();
         while (frontiersAfter.size() < history.size()) {
@@ -86,12 +89,23 @@ class StateGraphPropertyTest {
                 graph.commit();
             }
             if (random.nextInt(4) == 0) {
-                graph = new StateGraph(store, 7);
+                graph = openGraph(store);
             }
         }
         for (ReferenceEvent event : history.reversed()) {
             assertState(graph.getState(frontiersAfter.get(event)), event.stateAfter);
         }
+    }
+
+    /** Half of the graphs get a cache of a few small pages, which holds no decoded power levels event. */
+    private StateGraph openGraph(MemoryStore store) {
+        PageCache pages =
+                ++openCount % 2 == 0 ? store.createPageCache() : new PageCache(new MemorySwapFile(), 512, 0, 32);
+        return new StateGraph(
+                store,
+                7,
+                new StateCaches(pages),
+                position -> history.get(position).event.body());
     }
 
     private void ingestEvent(ReferenceEvent expected) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.collection.MemorySwapFile;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,8 @@ public final class RetainedSize {
     private final Function<Class<?>, Boolean> isExcluded;
 
     private RetainedSize(String... excludedPackages) {
-        isExcluded = type -> Stream.of(excludedPackages).anyMatch(type.getPackageName()::startsWith);
+        isExcluded = type ->
+                type == MemorySwapFile.class || Stream.of(excludedPackages).anyMatch(type.getPackageName()::startsWith);
     }
 
     public static long measureBytes(SimulatedServer server) {

@@ -68,7 +68,7 @@ public final class ServerProcess implements TimeSource {
         random = simulation.getRandom().split();
         startMillis = queue.getNowMillis();
         cpu = new SimulatedCpu(queue, server.getCpuCostFactor());
-        disk = new SimulatedDisk(store, cpu);
+        disk = new SimulatedDisk(store, cpu, server.pageCacheBytes);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         node.setWorkerCount(server::getWorkerCount);
         views = new ViewRegistry(disk, node.getRooms());

@@ -2,6 +2,8 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
+import org.dunmore.weft.core.collection.MemorySwapFile;
+import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.jspecify.annotations.Nullable;
@@ -12,13 +14,20 @@ final class SimulatedDisk implements KeyValueStore {
 
     private final MemoryStore store;
     private final SimulatedCpu cpu;
+    private final long pageCacheBytes;
     private final ArrayDeque<Undo> unsyncedWrites = new ArrayDeque<>();
     private long taskNumber;
     private long writeCount;
 
-    SimulatedDisk(MemoryStore store, SimulatedCpu cpu) {
+    SimulatedDisk(MemoryStore store, SimulatedCpu cpu, long pageCacheBytes) {
+        this.pageCacheBytes = pageCacheBytes;
         this.cpu = cpu;
         this.store = store;
+    }
+
+    @Override
+    public PageCache createPageCache() {
+        return new PageCache(new MemorySwapFile(), pageCacheBytes, 0);
     }
 
     long getWriteCount() {

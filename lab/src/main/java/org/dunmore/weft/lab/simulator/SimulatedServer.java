@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -26,6 +27,9 @@ public final class SimulatedServer {
             this.store = store;
         }
     }
+
+    /** Applies from the next start. */
+    long pageCacheBytes = PageCache.DEFAULT_MAX_BYTES;
 
     private final Simulation simulation;
     private final int index;

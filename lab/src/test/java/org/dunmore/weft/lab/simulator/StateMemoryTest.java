@@ -5,14 +5,15 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's valid state events must not fill the heap of the servers that store them. */
 class StateMemoryTest {
@@ -22,7 +23,10 @@ class StateMemoryTest {
     /** Holds for a second round of events, once the first has filled the caches. */
     private static final long MAX_GROWTH_BYTES = 2 << 20;
 
-    private final Fixture fixture = Fixture.createFixture(2);
+    /** A server with a heap limit of 8 MiB would have this. */
+    private static final int PAGE_CACHE_BYTES = 512 << 10;
+
+    private Fixture fixture = createFixture(_ -> {});
 
     @ParameterizedTest
     @ValueSource(strings = {"events", "notifications", "users"})
@@ -56,13 +60,31 @@ class StateMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("each state event keeps a record in the heap")
     void manySmallStateEventsTakeBoundedHeap() {
         assertBoundedGrowth(15_000, 500, _ -> fixture.getUser(0).createBody("org.example.note", "", "{}"));
     }
 
+    @Test
+    void manyStateKeysTakeAFewBytesEach() {
+        fixture = createFixture(Simulation::disableEventChecks);
+        assertBoundedGrowth(
+                10_000,
+                500,
+                number -> fixture.getUser(0).createBody("org.example.note", "k".repeat(240) + number, "{}"));
+    }
+
+    private static Fixture createFixture(Consumer<Simulation> configurator) {
+        Simulation simulation = new Simulation(1, 2);
+        simulation.getServers().forEach(server -> server.pageCacheBytes = PAGE_CACHE_BYTES);
+        configurator.accept(simulation);
+        return Fixture.createFixture(simulation, 2);
+    }
+
     private void assertBoundedGrowth(int eventCount, int batchSize, IntFunction<EventBody> createBody) {
         sendEvents(0, eventCount, batchSize, createBody);
+        // The checker reads the whole log of a restarted server, which fills the cache of segments.
+        Room peerRoom = fixture.getServer(1).getRoom(fixture.roomId());
+        IntStream.range(0, peerRoom.getLength()).forEach(peerRoom::getEvent);
         long[] startBytes = measureServers();
         sendEvents(eventCount, eventCount, batchSize, createBody);
         long[] endBytes = measureServers();

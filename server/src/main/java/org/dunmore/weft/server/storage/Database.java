@@ -60,6 +60,7 @@ public final class Database implements AutoCloseable {
     }
 
     private final Path directory;
+    private final Path swapDirectory;
     private final Checkpoints checkpoints;
     private final EngineOptions options;
     private final RocksDB rocks;
@@ -86,6 +87,7 @@ public final class Database implements AutoCloseable {
     private Database(Path directory, Mode mode) {
         boolean readOnly = mode == Mode.VERIFY || mode == Mode.SALVAGE;
         this.directory = directory;
+        swapDirectory = readOnly ? Path.of(System.getProperty("java.io.tmpdir")) : directory;
         checkpoints = new Checkpoints(directory, System::nanoTime);
         valueLog = new ValueLog(directory);
         CommitMarker.Content confirmed;
@@ -181,6 +183,10 @@ public final class Database implements AutoCloseable {
     /** Stores that data is missing. The server reports that until it has compared its rooms with other servers. */
     public void recordDataLoss(DataLoss.Cause cause) {
         applyWrites(new DataLoss(cause, System.currentTimeMillis())::writeTo);
+    }
+
+    Path getSwapDirectory() {
+        return swapDirectory;
     }
 
     /** Returns the history at the time of opening. */

@@ -1,11 +1,13 @@
 package org.dunmore.weft.server.storage;
 
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.server.storage.Database.Write;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class OverlayStore implements KeyValueStore {
     /** The approximate heap cost of one entry besides its key and value. */
     private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+    /** A page cache takes the heap limit divided by this. */
+    private static final int PAGE_CACHE_DIVISOR = 16;
 
     private final Database database;
     private final Listener listener;
@@ -67,6 +72,14 @@ public final class OverlayStore implements KeyValueStore {
     @Override
     public void abortWrites(Throwable cause) {
         listener.onAborted(cause);
+    }
+
+    @Override
+    public PageCache createPageCache() {
+        return new PageCache(
+                new TemporarySwapFile(database.getSwapDirectory(), listener::onReadFailed),
+                Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR,
+                new SecureRandom().nextLong());
     }
 
     /** Returns the latest write of each key that {@link #removeCommitted} has not removed. */

@@ -2,7 +2,8 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -39,7 +40,7 @@ final class SearchResponse {
             .beginArray("results");
     private final ObjectNode groups = JsonFields.createObject();
     private final SequencedSet<Room> stateRooms = new LinkedHashSet<>();
-    private final ArrayDeque<StateEvent> stateEvents = new ArrayDeque<>();
+    private Iterator<StateEvent> stateEvents = Collections.emptyIterator();
     private @Nullable List<SearchHit> hits;
     private int hitIndex;
 
@@ -186,11 +187,11 @@ final class SearchResponse {
     }
 
     private void writeStateEvent(RoomReader reader) {
-        if (stateEvents.isEmpty()) {
+        if (!stateEvents.hasNext()) {
             output.beginArray(reader.getRoom().getId().toString());
-            reader.getReadableState().forEach(stateEvents::add);
+            stateEvents = reader.getReadableState().listEvents(_ -> true).iterator();
         }
-        StateEvent event = stateEvents.remove();
+        StateEvent event = stateEvents.next();
         if (RoomReader.isServedState(event)) {
             reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output);
         }
@@ -198,7 +199,7 @@ final class SearchResponse {
             throw MatrixException.createTooLargeError("with include_state the response exceeds " + MAX_BYTES_WITH_STATE
                     + " bytes; request /state for each room");
         }
-        if (stateEvents.isEmpty()) {
+        if (!stateEvents.hasNext()) {
             output.endArray();
             stateRooms.removeFirst();
         }

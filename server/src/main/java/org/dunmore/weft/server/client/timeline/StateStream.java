@@ -2,8 +2,6 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,14 +44,7 @@ final class StateStream implements Response.ChunkSource {
 
     /** Returns the served events of {@code state} that match, in log order, in which they are cheapest to read. */
     static List<StateEvent> selectEvents(RoomState state, Predicate<StateEvent> predicate) {
-        List<StateEvent> events = new ArrayList<>();
-        state.forEach(event -> {
-            if (RoomReader.isServedState(event) && predicate.test(event)) {
-                events.add(event);
-            }
-        });
-        events.sort(Comparator.comparingInt(StateEvent::getPosition));
-        return events;
+        return state.listEvents(event -> RoomReader.isServedState(event) && predicate.test(event));
     }
 
     /** Returns a response with the content of {@code output}, then {@code events}, then {@code suffix}. */

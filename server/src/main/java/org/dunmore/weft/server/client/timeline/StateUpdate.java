@@ -2,18 +2,19 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -55,7 +56,7 @@ final class StateUpdate {
      */
     private final boolean holdsUnknownState;
 
-    private final NavigableMap<Integer, StateEvent> eventsByPosition = new TreeMap<>();
+    private final Int2IntMap eventIndexesByPosition = new Int2IntOpenHashMap(0);
     private final Map<List<String>, Integer> removedPositionsByKey = new LinkedHashMap<>();
     private final List<RenderedEvent> renderedEvents = new ArrayList<>();
     private int correctionPosition = RoomCursor.NONE;
@@ -223,7 +224,9 @@ final class StateUpdate {
         IntSet shownPositions = collectStatePositions(options.useStateAfter() ? List.of() : window);
         for (int position : shownPositions) {
             repeatIfHeld(position);
-            StateEvent event = eventsByPosition.remove(position);
+            StateEvent event = eventIndexesByPosition.containsKey(position)
+                    ? room.getStateGraph().getEvent(eventIndexesByPosition.remove(position))
+                    : null;
             while (event != null && shownPositions.contains(event.getPosition())) {
                 event = event.getReplacedEvent();
             }
@@ -246,7 +249,10 @@ final class StateUpdate {
     /** Renders the added events, and returns the cursor of a client that has received them. */
     RoomCursor.StateCursor renderEvents() {
         int byteCount = 0;
-        for (StateEvent event : eventsByPosition.values()) {
+        int[] eventIndexes = eventIndexesByPosition.values().toIntArray();
+        Arrays.sort(eventIndexes);
+        for (int eventIndex : eventIndexes) {
+            StateEvent event = room.getStateGraph().getEvent(eventIndex);
             if (byteCount < MAX_BYTES || isEssential(event)) {
                 RenderedEvent rendered = reader.readStateEvent(event.getPosition());
                 byteCount += rendered.json().length;
@@ -285,7 +291,7 @@ final class StateUpdate {
 
     private void addEvent(StateEvent event) {
         if (RoomReader.isServedState(event)) {
-            eventsByPosition.put(event.getPosition(), event);
+            eventIndexesByPosition.put(event.getPosition(), event.getIndex());
         }
     }
 

@@ -1,0 +1,37 @@
+package org.dunmore.weft.core.state;
+
+import org.dunmore.weft.core.auth.LevelTable;
+import org.dunmore.weft.core.auth.StateKey;
+import org.dunmore.weft.core.auth.StateKeyTable;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.collection.SizedCache;
+
+/** The caches that the state graphs of one store share. Each room number must have only one graph. */
+public final class StateCaches {
+    private static final int MAX_LEVEL_BYTES = 4 << 20;
+    private static final int LEVEL_ENTRY_OVERHEAD_BYTES = 64;
+    private static final int EVENT_OVERHEAD_BYTES = 192;
+
+    /** Covers the differences that an instance of {@code PowerLevels} caches. */
+    private static final int POWER_LEVELS_BYTES = 1024;
+
+    final PageCache pages;
+    final SizedCache<StateEvent> events;
+    final SizedCache<StateKey> keys;
+    final SizedCache<LevelTable> levelTables =
+            new SizedCache<>(MAX_LEVEL_BYTES, table -> LEVEL_ENTRY_OVERHEAD_BYTES + table.getBytes().length);
+
+    /** The decoded events take at most twice the heap of {@code pages}, and the decoded keys half. */
+    public StateCaches(PageCache pages) {
+        this.pages = pages;
+        events = new SizedCache<>(2 * pages.getMaxBytes(), StateCaches::estimateBytes);
+        keys = new SizedCache<>(pages.getMaxBytes() / 2, StateKeyTable::estimateBytes);
+    }
+
+    private static int estimateBytes(StateEvent event) {
+        return EVENT_OVERHEAD_BYTES
+                + StateKeyTable.estimateBytes(event.change.key())
+                + event.getSender().length()
+                + (event.change.kind().hasPowerLevels() ? POWER_LEVELS_BYTES : 0);
+    }
+}

@@ -1,0 +1,96 @@
+package org.dunmore.weft.server.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.dunmore.weft.core.collection.SwapFile;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A swap file that is created at its first write and unlinked at once. No backup or restart sees it, and its space is freed
+ * when the process ends or this object is collected.
+ */
+final class TemporarySwapFile implements SwapFile {
+    private static final Logger LOG = LoggerFactory.getLogger(TemporarySwapFile.class);
+
+    private final Path directory;
+    private final Consumer<StorageException> readFailureListener;
+
+    /** By slot. The file is never synced, so only a checksum reveals a write that the kernel has lost. */
+    private final IntArrayList checksums = new IntArrayList();
+
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private @Nullable RandomAccessFile file;
+    private boolean hasLoggedFailure;
+
+    TemporarySwapFile(Path directory, Consumer<StorageException> readFailureListener) {
+        this.directory = directory;
+        this.readFailureListener = readFailureListener;
+    }
+
+    @Override
+    public boolean writePage(int slot, int[] values) {
+        try {
+            if (file == null) {
+                buffer = ByteBuffer.allocate(Integer.BYTES * values.length).order(ByteOrder.nativeOrder());
+                file = openUnlinkedFile();
+            }
+            buffer.asIntBuffer().put(values);
+            file.seek((long) slot * buffer.capacity());
+            file.write(buffer.array());
+        } catch (IOException e) {
+            if (!hasLoggedFailure) {
+                hasLoggedFailure = true;
+                LOG.warn(
+                        "cannot write a swap file in {}, so state events stay in the heap: {}",
+                        directory,
+                        e.toString());
+            }
+            return false;
+        }
+        checksums.size(Math.max(checksums.size(), slot + 1));
+        checksums.set(slot, computeChecksum());
+        return true;
+    }
+
+    @Override
+    public void readPage(int slot, int[] values) {
+        try {
+            requireNonNull(file).seek((long) slot * buffer.capacity());
+            file.readFully(buffer.array());
+            if (computeChecksum() != checksums.getInt(slot)) {
+                throw new IOException("page " + slot + " has a wrong checksum");
+            }
+        } catch (IOException e) {
+            StorageException failure = new StorageException("cannot read the swap file in " + directory, e);
+            readFailureListener.accept(failure);
+            throw failure;
+        }
+        buffer.asIntBuffer().get(values);
+    }
+
+    private RandomAccessFile openUnlinkedFile() throws IOException {
+        Path path = Files.createTempFile(directory, "weft-", ".swap");
+        try {
+            return new RandomAccessFile(path.toFile(), "rw");
+        } finally {
+            Files.delete(path);
+        }
+    }
+
+    private int computeChecksum() {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.array());
+        return (int) checksum.getValue();
+    }
+}
