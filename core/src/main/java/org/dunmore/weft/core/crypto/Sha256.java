@@ -34,6 +34,11 @@ public final class Sha256 {
         return digest;
     }
 
+    /** Adds {@code bytes} to the input of the next {@link #hashInto}. */
+    public void addInput(byte[] bytes) {
+        engine.update(bytes);
+    }
+
     /** Writes the hash to the first {@link #BYTES} bytes of {@code digest}. */
     public void hashInto(byte[] digest, byte[] bytes, int offset, int length) {
         engine.update(bytes, offset, length);

@@ -91,6 +91,10 @@ final class AuthGraph {
         return index == NONE ? null : getEvent(index);
     }
 
+    EventId getId(int index) {
+        return records.getId(index);
+    }
+
     int getKeyIndex(int index) {
         return records.getField(index, KEY_INDEX);
     }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.state;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,7 +35,10 @@ final class EventRecords {
     /** Set in the stored timestamp of an event that is not a legacy event. */
     static final long CAUSAL_FLAG = 1L << 62;
 
-    private static final int SENDER_INDEX = POSITION + 1;
+    /** The last earlier event of the log with the same key, or NONE. */
+    private static final int PREVIOUS_OF_KEY = POSITION + 1;
+
+    private static final int SENDER_INDEX = PREVIOUS_OF_KEY + 1;
     private static final int TARGET_INDEX = SENDER_INDEX + 1;
     private static final int ORDINALS = TARGET_INDEX + 1;
     private static final int TIMESTAMP = ORDINALS + 1;
@@ -41,6 +46,10 @@ final class EventRecords {
     private static final int RECORD_LENGTH = ID + EventId.BYTES / Integer.BYTES;
 
     private final PagedIntArray fields;
+
+    /** By key index: 1 plus the index of the last event with that key. */
+    private final PagedIntArray lastEvents;
+
     private final SizedCache<StateEvent> cache;
     private final int roomNumber;
     private final StateKeyTable keys;
@@ -62,6 +71,7 @@ final class EventRecords {
         this.work = work;
         this.decodeListener = decodeListener;
         fields = new PagedIntArray(caches.pages);
+        lastEvents = new PagedIntArray(caches.pages);
         cache = caches.events;
     }
 
@@ -85,6 +95,15 @@ final class EventRecords {
         return fields.getLong(getOffset(index) + TIMESTAMP);
     }
 
+    EventId getId(int index) {
+        long offset = getOffset(index) + ID;
+        return new EventId(
+                fields.getLong(offset),
+                fields.getLong(offset + 2),
+                fields.getLong(offset + 4),
+                fields.getLong(offset + 6));
+    }
+
     StateEvent getEvent(int index) {
         int committedCount = size - uncommittedEvents.size();
         if (index >= committedCount) {
@@ -97,6 +116,19 @@ final class EventRecords {
             cache.put(roomNumber, index, event);
         }
         return event;
+    }
+
+    /** Returns the indexes of the committed events with {@code keyIndex}, ascending. */
+    IntArrayList listEventsOfKey(int keyIndex) {
+        IntArrayList indexes = new IntArrayList(1);
+        int index = keyIndex < lastEvents.getSize() ? lastEvents.getInt(keyIndex) - 1 : AuthGraph.NONE;
+        for (; index != AuthGraph.NONE; index = getField(index, PREVIOUS_OF_KEY)) {
+            if (index < size - uncommittedEvents.size()) {
+                indexes.add(index);
+            }
+        }
+        IntArrays.reverse(indexes.elements(), 0, indexes.size());
+        return indexes;
     }
 
     /** Returns the levels in the state before the event {@code index}. */
@@ -121,7 +153,11 @@ final class EventRecords {
             hasRankedRoot = change.kind().isRankedCreate();
         }
         fields.ensureSize(getOffset(size));
-        setField(index, KEY_INDEX, change.key().index());
+        int keyIndex = change.key().index();
+        lastEvents.ensureSize(keyIndex + 1L);
+        setField(index, PREVIOUS_OF_KEY, lastEvents.getInt(keyIndex) - 1);
+        lastEvents.setInt(keyIndex, index + 1);
+        setField(index, KEY_INDEX, keyIndex);
         setField(index, FRONTIER_BEFORE, frontierBefore);
         setField(index, REPLACED_INDEX, replaced);
         setField(index, LINEAGE_LENGTH, getLineageLength(replaced) + 1);
@@ -150,6 +186,9 @@ final class EventRecords {
 
     /** Removes the uncommitted events from the index {@code newSize} on. */
     void truncate(int newSize) {
+        for (int index = size - 1; index >= newSize; index--) {
+            lastEvents.setInt(getField(index, KEY_INDEX), getField(index, PREVIOUS_OF_KEY) + 1);
+        }
         uncommittedEvents
                 .subList(uncommittedEvents.size() - (size - newSize), uncommittedEvents.size())
                 .clear();
@@ -184,12 +223,6 @@ final class EventRecords {
 
     private StateEvent decodeEvent(int index) {
         work.addOperations(1, 400);
-        long idOffset = getOffset(index) + ID;
-        EventId id = new EventId(
-                fields.getLong(idOffset),
-                fields.getLong(idOffset + 2),
-                fields.getLong(idOffset + 4),
-                fields.getLong(idOffset + 6));
         StateChange change = StateChange.decodeChange(
                 getField(index, ORDINALS),
                 keys.getKey(getField(index, KEY_INDEX)),
@@ -198,7 +231,7 @@ final class EventRecords {
                 () -> index == 0
                         ? PowerLevels.createStoredDefaults()
                         : getPowerLevels(AuthGraph.NONE).createStoredLevels(() -> getLevelsBefore(index)));
-        return new StateEvent(this, index, id, change);
+        return new StateEvent(this, index, getId(index), change);
     }
 
     private static long getOffset(int index) {

@@ -3,8 +3,7 @@ package org.dunmore.weft.core.state;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Collections;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -14,7 +13,6 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -122,12 +120,29 @@ public final class RoomState {
 
     /** Returns the SHA-256 of the IDs of this state's events, concatenated in ascending order. */
     public byte[] computeDigest() {
-        List<EventId> ids = new ArrayList<>(size);
-        forEach(event -> ids.add(event.getId()));
-        Collections.sort(ids);
-        ByteWriter writer = new ByteWriter(size * EventId.BYTES);
-        ids.forEach(id -> id.write(writer));
-        return Sha256.hash(writer.getBuffer());
+        // A key is the first 32 bits of an ID and then the event's index, so that the sort holds no event or ID.
+        long[] sortKeys = eventIndexes
+                .toList()
+                .intStream()
+                .mapToLong(index ->
+                        (getId(index).getLeadingWord() ^ Long.MIN_VALUE) >>> Integer.SIZE << Integer.SIZE | index)
+                .toArray();
+        LongArrays.quickSort(
+                sortKeys,
+                (left, right) -> (left ^ right) >>> Integer.SIZE != 0
+                        ? Long.compare(left, right)
+                        : getId((int) left).compareTo(getId((int) right)));
+        Sha256 sha256 = new Sha256();
+        for (long sortKey : sortKeys) {
+            sha256.addInput(getId((int) sortKey).toBytes());
+        }
+        byte[] digest = new byte[Sha256.BYTES];
+        sha256.hashInto(digest, new byte[0], 0, 0);
+        return digest;
+    }
+
+    private EventId getId(int index) {
+        return requireNonNull(graph).getId(index);
     }
 
     @Nullable

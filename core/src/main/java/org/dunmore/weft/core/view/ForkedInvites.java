@@ -1,8 +1,5 @@
 package org.dunmore.weft.core.view;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RoomState;
@@ -15,11 +12,6 @@ import org.dunmore.weft.core.state.StateGraph;
  */
 public final class ForkedInvites {
     private final StateGraph graph;
-
-    /** By user ID, the ascending indexes of the user's own leaves among the first {@link #indexedCount} state events. */
-    private final Map<String, IntArrayList> leaveIndexesByUser = new HashMap<>();
-
-    private int indexedCount;
 
     public ForkedInvites(StateGraph graph) {
         this.graph = graph;
@@ -44,18 +36,9 @@ public final class ForkedInvites {
     }
 
     private boolean ignoresEarlierLeave(StateEvent invite) {
-        for (; indexedCount < graph.getCommittedEventCount(); indexedCount++) {
-            StateEvent event = graph.getEvent(indexedCount);
-            if (event.getMembership() == Membership.LEAVE && event.getSender().equals(event.getStateKey())) {
-                leaveIndexesByUser
-                        .computeIfAbsent(event.getSender(), _ -> new IntArrayList(1))
-                        .add(indexedCount);
-            }
-        }
-        return leaveIndexesByUser
-                .getOrDefault(invite.getSender(), IntArrayList.of())
-                .intStream()
-                .mapToObj(graph::getEvent)
+        return graph.listEventsOfKey(EventTypes.MEMBER, invite.getSender()).stream()
+                .filter(event -> event.getMembership() == Membership.LEAVE
+                        && event.getSender().equals(event.getStateKey()))
                 .takeWhile(leave -> leave.getPosition() < invite.getPosition())
                 .anyMatch(leave -> !graph.includesEvent(invite.getFrontierBefore(), leave));
     }

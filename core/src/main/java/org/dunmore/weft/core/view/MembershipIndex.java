@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -22,11 +23,15 @@ import org.dunmore.weft.core.state.StateGraph;
 
 /** The rooms whose current state has a member event of each local user. It follows state changes on demand. */
 public final class MembershipIndex {
+    /** A room whose state has once been larger is searched at each query, because anyone can ban or invite invented users. */
+    private static final int MAX_INDEXED_STATE_SIZE = 4096;
+
     private final String serverName;
     private final Consumer<String> changeListener;
     private final Map<String, Set<Room>> roomsByUser = new HashMap<>();
     private final Int2ObjectMap<RoomState> indexedStates = new Int2ObjectOpenHashMap<>();
     private final Int2IntMap indexedFrontiers = new Int2IntOpenHashMap();
+    private final Set<Room> largeRooms = new LinkedHashSet<>();
     private final Set<Room> changedRooms = new LinkedHashSet<>();
 
     /** {@code changeListener} receives each local user whose member event {@link #updateIndex} finds changed. */
@@ -49,12 +54,20 @@ public final class MembershipIndex {
 
     public List<Room> getRooms(String userId) {
         updateIndex();
-        return List.copyOf(roomsByUser.getOrDefault(userId, Set.of()));
+        return Stream.concat(
+                        roomsByUser.getOrDefault(userId, Set.of()).stream(),
+                        largeRooms.stream()
+                                .filter(room -> room.getCurrentState().get(EventTypes.MEMBER, userId) != null))
+                .distinct()
+                .toList();
     }
 
     public void updateIndex() {
         for (Room room : changedRooms) {
             RoomState state = room.getCurrentState();
+            if (state.size() > MAX_INDEXED_STATE_SIZE) {
+                largeRooms.add(room);
+            }
             state.forEachDifference(
                     indexedStates.getOrDefault(room.getNumber(), RoomState.EMPTY), (oldEvent, newEvent) -> {
                         StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
@@ -71,11 +84,10 @@ public final class MembershipIndex {
     }
 
     private void updateUser(String userId, Room room, boolean hasMemberEvent) {
-        Set<Room> rooms = roomsByUser.computeIfAbsent(userId, _ -> new LinkedHashSet<>(2));
-        if (hasMemberEvent) {
-            rooms.add(room);
-        } else {
-            rooms.remove(room);
+        if (hasMemberEvent && !largeRooms.contains(room)) {
+            roomsByUser.computeIfAbsent(userId, _ -> new LinkedHashSet<>(2)).add(room);
+        } else if (roomsByUser.containsKey(userId)) {
+            roomsByUser.get(userId).remove(room);
         }
         changeListener.accept(userId);
     }

@@ -3,8 +3,10 @@ package org.dunmore.weft.core.view;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -39,13 +41,15 @@ public final class RightRevocations {
     /** About 1 MiB. Old power levels are read from the store, and many redactions ask about the same ones. */
     private static final int MAX_CACHED_QUERIES = 16_384;
 
+    private static final int MAX_CACHED_KEYS = 4096;
+
     private static final Key POWER_LEVELS_KEY = new Key(EventTypes.POWER_LEVELS, "");
 
     private final Room room;
     private final Ancestry ancestry;
 
-    /** The removals, seals and power levels events, by key and branch index, in causal order. */
-    private final Map<Key, BranchIndex> candidates = new HashMap<>();
+    /** The removals, seals and power levels events, by branch index, in causal order, for the keys last queried. */
+    private final SequencedMap<Key, BranchIndex> candidates = new LinkedHashMap<>(2, 0.75f, true);
 
     private final Map<DemotionQuery, Boolean> demotionResults = new HashMap<>();
 
@@ -259,8 +263,19 @@ public final class RightRevocations {
 
     private Collection<List<StateEvent>> getBranches(Key key) {
         updateIndex();
-        BranchIndex index = candidates.get(key);
-        return index == null ? List.of() : index.getBranches();
+        BranchIndex index = candidates.computeIfAbsent(key, this::indexCandidates);
+        if (candidates.size() > MAX_CACHED_KEYS) {
+            candidates.pollFirstEntry();
+        }
+        return index.getBranches();
+    }
+
+    private BranchIndex indexCandidates(Key key) {
+        BranchIndex index = new BranchIndex(room);
+        room.getStateGraph().listEventsOfKey(key.type, key.stateKey).stream()
+                .filter(RightRevocations::isCandidate)
+                .forEach(index::addEvent);
+        return index;
     }
 
     /** Counts {@code event} itself too. */
@@ -282,12 +297,21 @@ public final class RightRevocations {
         StateGraph graph = room.getStateGraph();
         for (; indexedCount < graph.getCommittedEventCount(); indexedCount++) {
             StateEvent event = graph.getEvent(indexedCount);
-            Key key = new Key(event.getType(), event.getStateKey());
-            if (key.equals(POWER_LEVELS_KEY) || key.type.equals(EventTypes.SEAL) || isRemoval(event)) {
-                candidates.computeIfAbsent(key, _ -> new BranchIndex(room)).addEvent(event);
+            if (isCandidate(event)) {
                 allCandidates.addEvent(event);
+                BranchIndex index = candidates.get(new Key(event.getType(), event.getStateKey()));
+                if (index != null) {
+                    index.addEvent(event);
+                }
             }
         }
+    }
+
+    private static boolean isCandidate(StateEvent event) {
+        return (event.getType().equals(EventTypes.POWER_LEVELS)
+                        && event.getStateKey().isEmpty())
+                || event.getType().equals(EventTypes.SEAL)
+                || isRemoval(event);
     }
 
     private static boolean isRemoval(StateEvent event) {

@@ -1,12 +1,11 @@
 package org.dunmore.weft.core.view;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
@@ -56,7 +55,7 @@ final class RoomRepairs {
     private final BiConsumer<StateEvent, Obstacle> obstacleListener;
     private final List<Candidate> candidates = new ArrayList<>();
 
-    /** For each key, the events from any user's first possible revocation on, in the order of the log. */
+    /** For each key of {@link #histories}, the events from any user's first possible revocation on, in the order of the log. */
     private final Map<Key, List<StateEvent>> eventsByKey = new HashMap<>();
 
     private final Map<HistoryKey, KeyHistory> histories = new HashMap<>();
@@ -100,9 +99,7 @@ final class RoomRepairs {
             StateEvent event = graph.getEvent(scannedCount);
             Key key = new Key(event.getType(), event.getStateKey());
             RevocationKind kind = RevocationKind.findKind(event);
-            List<StateEvent> keyEvents = kind == null
-                    ? eventsByKey.get(key)
-                    : eventsByKey.computeIfAbsent(key, _ -> graph.createEventList());
+            List<StateEvent> keyEvents = eventsByKey.get(key);
             if (keyEvents != null) {
                 keyEvents.add(event);
             }
@@ -180,7 +177,18 @@ final class RoomRepairs {
         return histories.computeIfAbsent(
                 new HistoryKey(key, candidate.kind),
                 _ -> new KeyHistory(
-                        views.getView(room), candidate.kind, serverName, requireNonNull(eventsByKey.get(key))));
+                        views.getView(room),
+                        candidate.kind,
+                        serverName,
+                        eventsByKey.computeIfAbsent(key, this::listEvents)));
+    }
+
+    /** All committed events must have been scanned. */
+    private List<StateEvent> listEvents(Key key) {
+        StateGraph graph = room.getStateGraph();
+        return graph.listEventsOfKey(key.type, key.stateKey).stream()
+                .dropWhile(event -> RevocationKind.findKind(event) == null)
+                .collect(Collectors.toCollection(graph::createEventList));
     }
 
     private @Nullable EventBody createRepair(Candidate candidate, KeyHistory history, @Nullable StateEvent current) {

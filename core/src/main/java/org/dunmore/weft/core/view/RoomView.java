@@ -2,7 +2,6 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -27,7 +26,6 @@ public final class RoomView {
     private final RightRevocations revocations;
     private final Redactions redactions;
     private final Retractions retractions;
-    private final Map<String, Integer> banPositionsByUser = new HashMap<>();
     private @Nullable HistoryOrder order;
     private RoomState state = RoomState.EMPTY;
     private int frontier = StateGraph.EMPTY_FRONTIER;
@@ -219,7 +217,8 @@ public final class RoomView {
     }
 
     private int findBanPosition(String userId) {
-        return banPositionsByUser.getOrDefault(userId, -1);
+        StateEvent member = state.get(EventTypes.MEMBER, userId);
+        return member != null && member.getMembership() == Membership.BAN ? member.getPosition() : -1;
     }
 
     private void updateState() {
@@ -236,12 +235,6 @@ public final class RoomView {
             if (changed.getType().equals(EventTypes.SEAL)) {
                 seals.updateSeal(changed.getStateKey(), newEvent);
                 ruleVersion++;
-            } else if (changed.getType().equals(EventTypes.MEMBER)) {
-                if (newEvent != null && newEvent.getMembership() == Membership.BAN) {
-                    banPositionsByUser.put(changed.getStateKey(), newEvent.getPosition());
-                } else {
-                    banPositionsByUser.remove(changed.getStateKey());
-                }
             }
         });
         retractions.scheduleReview();

@@ -12,8 +12,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.MemorySwapFile;
 import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,20 @@ class StateGraphPropertyTest {
         for (ReferenceEvent event : history.reversed()) {
             assertState(graph.getState(frontiersAfter.get(event)), event.stateAfter);
         }
+        assertKeyListsAndDigest(graph.getState(frontiersAfter.get(history.getLast())));
+    }
+
+    private void assertKeyListsAndDigest(RoomState state) {
+        List<StateEvent> events = IntStream.range(0, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .toList();
+        state.forEach(current -> assertThat(graph.listEventsOfKey(current.getType(), current.getStateKey()))
+                .isEqualTo(events.stream()
+                        .filter(event -> event.change.key().equals(current.change.key()))
+                        .toList()));
+        ByteWriter ids = new ByteWriter();
+        state.listEvents(_ -> true).stream().map(StateEvent::getId).sorted().forEach(id -> id.write(ids));
+        assertThat(state.computeDigest()).isEqualTo(Sha256.hash(ids.toByteArray()));
     }
 
     /** Half of the graphs get a cache of a few small pages, which holds no decoded power levels event. */

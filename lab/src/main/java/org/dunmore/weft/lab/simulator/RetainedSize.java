@@ -48,6 +48,10 @@ public final class RetainedSize {
         return new RetainedSize(LAB_PACKAGE).walkNode(server);
     }
 
+    static long measureObjectBytes(Object root) {
+        return new RetainedSize(LAB_PACKAGE).walkObject(root);
+    }
+
     /** Omits the rooms' logs, indexes and caches, which leaves the protocol's state and buffers. */
     public static long measureProtocolBytes(SimulatedServer server) {
         return new RetainedSize(LAB_PACKAGE, Room.class.getPackageName(), RoomState.class.getPackageName())
@@ -55,7 +59,11 @@ public final class RetainedSize {
     }
 
     private long walkNode(SimulatedServer server) {
-        addReference(server.getNode());
+        return walkObject(server.getNode());
+    }
+
+    private long walkObject(Object root) {
+        addReference(root);
         long totalBytes = 0;
         while (!pending.isEmpty()) {
             totalBytes += (visitObject(pending.remove()) + 7) & -8;

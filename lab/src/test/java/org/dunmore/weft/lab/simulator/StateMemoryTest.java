@@ -8,17 +8,25 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.view.MembershipIndex;
+import org.dunmore.weft.core.view.RepairPolicy;
+import org.dunmore.weft.core.view.ViewRegistry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's valid state events must not fill the heap of the servers that store them. */
 class StateMemoryTest {
     private static final int NAME_COUNT = 3000;
     private static final int LEVELS_EVENT_COUNT = 150;
+    private static final int TARGET_COUNT = 5000;
+    private static final long MAX_BYTES_PER_TARGET = 20;
 
     /** Holds for a second round of events, once the first has filled the caches. */
     private static final long MAX_GROWTH_BYTES = 2 << 20;
@@ -71,6 +79,45 @@ class StateMemoryTest {
                 10_000,
                 500,
                 number -> fixture.getUser(0).createBody("org.example.note", "k".repeat(240) + number, "{}"));
+    }
+
+    @Test
+    void viewsOfAPeerTakeAFewBytesForEachBannedUser() {
+        assertSmallViews(EventTypes.MEMBER, "", "{\"membership\":\"ban\"}");
+    }
+
+    @Test
+    @ExpectedToFail("a room's view keeps each seal that is in force")
+    void viewsOfAPeerTakeAFewBytesForEachSealedUser() {
+        assertSmallViews(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX, "{\"sealed\":true}");
+    }
+
+    /** The state events name invented users of the peer. */
+    private void assertSmallViews(String type, String keyPrefix, String content) {
+        fixture = createFixture(Simulation::disableEventChecks);
+        SimulatedServer peer = fixture.getServer(1);
+        sendEvents(
+                0,
+                TARGET_COUNT,
+                500,
+                number -> fixture.getUser(0)
+                        .createBody(type, keyPrefix + "@invented" + number + ":" + peer.getName(), content));
+        RoomRegistry rooms = new RoomRegistry(peer.getProcess().disk, peer.getIdentity(), () -> 0);
+        Room room = rooms.getRooms().getFirst();
+        room.getCurrentState().forEach(event -> room.getEvent(event.getPosition()));
+        long startBytes = RetainedSize.measureObjectBytes(rooms);
+        ViewRegistry views = new ViewRegistry(peer.getProcess().disk, rooms);
+        MembershipIndex memberships = new MembershipIndex(rooms, _ -> {});
+        RepairPolicy repairs = new RepairPolicy(peer.getProcess().disk, rooms, views, (_, _, _) -> {});
+
+        assertThat(memberships.getRooms(fixture.getUser(1).id())).containsExactly(room);
+        assertThat(memberships.getRooms("@absent:" + peer.getName())).isEmpty();
+        assertThat(views.getView(room).isShownInFull(0)).isTrue();
+        assertThat(repairs.needsPoll(room)).isFalse();
+        assertThat(views.getView(room).getRevocations().isCanceled(room.getEvent(room.getLength() - 1)))
+                .isFalse();
+        assertThat(RetainedSize.measureObjectBytes(List.of(views, memberships, repairs)) - startBytes)
+                .isLessThan(MAX_BYTES_PER_TARGET * TARGET_COUNT);
     }
 
     private static Fixture createFixture(Consumer<Simulation> configurator) {

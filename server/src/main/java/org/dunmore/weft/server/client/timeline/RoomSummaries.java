@@ -2,7 +2,6 @@ package org.dunmore.weft.server.client.timeline;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.graph.Room;
@@ -43,8 +42,8 @@ final class RoomSummaries {
     }
 
     private static Summary computeSummary(Room room) {
-        List<StateEvent> members = new ArrayList<>();
-        List<StateEvent> formerMembers = new ArrayList<>();
+        List<StateEvent> members = room.getStateGraph().createEventList();
+        List<StateEvent> formerMembers = room.getStateGraph().createEventList();
         room.getCurrentState().forEach(event -> {
             switch (event.getMembership()) {
                 case JOIN, INVITE -> members.add(event);
