@@ -7,12 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +81,18 @@ class CostlyPackTest {
             workCounts.add(room.getWorkCount() - startWorkCount);
         }
         assertThat(room.getWorkCount()).as("work for the pack").isGreaterThan(MAX_WORK_COUNT);
+        RoomState state = room.getCurrentState();
+        assertThat(IntStream.range(0, 3 * BRANCH_LENGTH)
+                        .mapToObj(index ->
+                                createUserId(index, simulation.getServer(1).getName())))
+                .as("users of the pack that are not joined")
+                .filteredOn(userId -> state.getMembership(userId) != Membership.JOIN)
+                .isEmpty();
         return workCounts;
+    }
+
+    private static String createUserId(int index, String serverName) {
+        return "@user" + index + ":" + serverName;
     }
 
     private static final class CostlyPack implements Attack {
@@ -104,7 +118,7 @@ class CostlyPackTest {
             for (int index = 0; index < heads.length * BRANCH_LENGTH; index++) {
                 int branch = index % heads.length;
                 String userId =
-                        "@user" + index + ":" + context.identity.certificate().name();
+                        createUserId(index, context.identity.certificate().name());
                 heads[branch] = context.createSuccessor(
                         heads[branch],
                         branch == 2 ? List.of(heads[0].id(), heads[1].id()) : List.of(),
