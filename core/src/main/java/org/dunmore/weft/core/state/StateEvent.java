@@ -5,6 +5,7 @@ import org.dunmore.weft.core.auth.JoinRule;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.event.EventId;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,10 @@ public final class StateEvent {
 
     public String getSender() {
         return change.sender().stateKey();
+    }
+
+    public StateKey getSenderKey() {
+        return change.sender();
     }
 
     public long getTimestamp() {

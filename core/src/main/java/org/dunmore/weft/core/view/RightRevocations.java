@@ -3,10 +3,13 @@ package org.dunmore.weft.core.view;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -41,6 +44,7 @@ public final class RightRevocations {
     /** About 1 MiB. Old power levels are read from the store, and many redactions ask about the same ones. */
     private static final int MAX_CACHED_QUERIES = 16_384;
 
+    private static final int MAX_EXAMINED_CANDIDATES = 16;
     private static final int MAX_CACHED_KEYS = 4096;
 
     private static final Key POWER_LEVELS_KEY = new Key(EventTypes.POWER_LEVELS, "");
@@ -140,21 +144,47 @@ public final class RightRevocations {
         int frontier = event.getFrontierBefore();
         return Stream.of(POWER_LEVELS_KEY, new Key(EventTypes.MEMBER, event.getSender()))
                 .map(key -> graph.getStateEvent(frontier, key.type, key.stateKey))
-                .filter(newest -> newest != null && hasCandidateOutside(frontier, newest))
-                .flatMap(newest -> newestGrants.listGrants(newest).stream())
+                .filter(Objects::nonNull)
+                .flatMap(newest -> {
+                    Set<String> targets = findTargetsOutside(frontier, newest);
+                    return targets != null && targets.isEmpty()
+                            ? Stream.empty()
+                            : newestGrants.listGrants(newest, targets).stream();
+                })
                 .anyMatch(grant -> hasConcurrentRevocation(
                         room.getEvent(grant.getPosition()), revocation -> !graph.includesEvent(frontier, revocation)));
     }
 
-    /** Returns whether a candidate that {@code frontier} does not include lacks {@code ancestor} in its past. */
-    private boolean hasCandidateOutside(int frontier, StateEvent ancestor) {
+    /**
+     * Returns the users whom the candidates may revoke that {@code frontier} does not include and that lack {@code ancestor}
+     * in their past. Returns null, which stands for all users, if those candidates are many or change more than a few users.
+     */
+    private @Nullable Set<String> findTargetsOutside(int frontier, StateEvent ancestor) {
         updateIndex();
         StateGraph graph = room.getStateGraph();
-        return allCandidates.getBranches().stream().anyMatch(branch -> {
-            int index = BranchIndex.countPrefix(branch, candidate -> graph.includesEvent(frontier, candidate));
-            return index < branch.size()
-                    && !graph.includesEvent(branch.get(index).getFrontierBefore(), ancestor);
-        });
+        Set<String> targets = new HashSet<>();
+        int examinedCount = 0;
+        for (List<StateEvent> branch : allCandidates.getBranches()) {
+            int startIndex = BranchIndex.countPrefix(branch, candidate -> graph.includesEvent(frontier, candidate));
+            for (StateEvent candidate : branch.subList(startIndex, branch.size())) {
+                if (graph.includesEvent(candidate.getFrontierBefore(), ancestor)) {
+                    break;
+                }
+                if (++examinedCount > MAX_EXAMINED_CANDIDATES) {
+                    return null;
+                }
+                if (candidate.getType().equals(EventTypes.MEMBER)) {
+                    targets.add(candidate.getStateKey());
+                } else if (candidate.getType().equals(EventTypes.POWER_LEVELS)) {
+                    PowerLevels levels = graph.getPowerLevels(candidate);
+                    if (levels.getUserChanges() == null) {
+                        return null;
+                    }
+                    targets.addAll(levels.listChangedUsers());
+                }
+            }
+        }
+        return targets;
     }
 
     /** Returns whether a seal with {@code stateKey} that {@code filter} accepts is concurrent with {@code event}. */

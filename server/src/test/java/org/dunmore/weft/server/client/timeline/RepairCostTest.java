@@ -110,14 +110,30 @@ class RepairCostTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("with a concurrent revocation, each redaction checks every user who has edited the power levels")
     void evaluatesRedactionsIndependentlyOfTheNumberOfEditors() {
+        assertRedactionsAfterEditorsAreCheap(() -> creator.setMembership(room, westAdmin, "ban"));
+    }
+
+    @Test
+    void concurrentDemotionChecksOnlyItsTargetAmongTheEditors() {
+        assertRedactionsAfterEditorsAreCheap(() -> setLevel(creator, westAdmin, 0));
+    }
+
+    @Test
+    @ExpectedToFail(
+            "after over 16 concurrent revocations, each redaction checks every user who has edited the power levels")
+    void manyConcurrentRevocationsCheckOnlyTheirTargetsAmongTheEditors() {
+        assertRedactionsAfterEditorsAreCheap(
+                () -> IntStream.range(0, 17).forEach(_ -> creator.setMembership(room, westAdmin, "ban")));
+    }
+
+    private void assertRedactionsAfterEditorsAreCheap(Runnable concurrentChange) {
         List<EventId> textIds = IntStream.range(0, REDACTION_COUNT)
                 .mapToObj(index -> creator.sendText(room, "text"))
                 .toList();
         editLevels(creator, content -> content.withObjectProperty("events").put(EventTypes.POWER_LEVELS, 0));
         exchangeEvents();
-        creator.setMembership(room, westAdmin, "ban");
+        concurrentChange.run();
         for (int index = 0; index < EDITOR_COUNT; index++) {
             TestUser editor = east.getUser("editor" + index);
             editor.joinRoom(room);
