@@ -110,6 +110,6 @@ public record StateChange(
         Kind kind = KINDS[ordinals >>> Byte.SIZE];
         PowerLevels levels = kind.hasPowerLevels() ? levelsFactory.get() : PowerLevels.NONE;
         return new StateChange(
-                kind, key, sender, target, MEMBERSHIPS[ordinals >>> 4 & 0xF], JOIN_RULES[ordinals & 0xF], levels);
+                kind, key, sender, target, MEMBERSHIPS[(ordinals >>> 4) & 0xF], JOIN_RULES[ordinals & 0xF], levels);
     }
 }

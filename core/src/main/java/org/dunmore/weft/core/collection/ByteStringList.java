@@ -22,7 +22,7 @@ public final class ByteStringList {
         for (int start = 0; start < bytes.length; start += Integer.BYTES) {
             int word = 0;
             for (int i = start; i < Math.min(start + Integer.BYTES, bytes.length); i++) {
-                word |= Byte.toUnsignedInt(bytes[i]) << Byte.SIZE * (i - start);
+                word |= Byte.toUnsignedInt(bytes[i]) << (Byte.SIZE * (i - start));
             }
             words.addInt(word);
         }
