@@ -139,7 +139,8 @@ final class Boots {
         RoomCursor limited = new RoomCursor(
                 Math.min(cursor.position(), lengths.eventCount),
                 Math.min(cursor.retractionIndex(), lengths.retractionCount),
-                cursor.state());
+                cursor.state(),
+                cursor.gapEndPosition());
         return cursor.state().roomLength() > lengths.eventCount ? limited.forgetState() : limited;
     }
 

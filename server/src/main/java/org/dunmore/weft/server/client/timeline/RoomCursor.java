@@ -10,9 +10,14 @@ import org.dunmore.weft.core.view.Retractions;
  *
  * @param position the log position of the first event that it has not received
  * @param retractionIndex the index of the first of the room's retractions that it has not received
+ * @param gapEndPosition the end of the former member's readable range when a response omitted an event outside that
+ *     range; or NONE
  */
-record RoomCursor(int position, int retractionIndex, StateCursor state) {
+record RoomCursor(int position, int retractionIndex, StateCursor state, int gapEndPosition) {
     static final int NONE = -1;
+
+    private static final int ALL_MEMBERS_FLAG = 1;
+    private static final int GAP_FLAG = 2;
 
     /** The cursor of a client that needs the whole room. */
     static final RoomCursor START = new RoomCursor(0, 0, StateCursor.EMPTY);
@@ -30,6 +35,10 @@ record RoomCursor(int position, int retractionIndex, StateCursor state) {
         static final StateCursor EMPTY = new StateCursor(StateGraph.EMPTY_FRONTIER, 0, NONE, NONE, false);
     }
 
+    RoomCursor(int position, int retractionIndex, StateCursor state) {
+        this(position, retractionIndex, state, NONE);
+    }
+
     /** Returns the cursor of a client that has all of {@code version}. */
     static RoomCursor fromVersion(ChangeLog.RoomVersion version) {
         return new RoomCursor(
@@ -40,15 +49,18 @@ record RoomCursor(int position, int retractionIndex, StateCursor state) {
 
     static RoomCursor read(ByteReader reader) {
         int position = reader.readVarint();
+        int retractionIndex = reader.readVarint();
+        int frontier = (int) reader.readSignedVarlong();
+        int roomLength = position + (int) reader.readSignedVarlong();
+        int correctionPosition = reader.readVarint() - 1;
+        int resumePosition = reader.readVarint() - 1;
+        int flags = reader.readVarint();
         return new RoomCursor(
                 position,
-                reader.readVarint(),
+                retractionIndex,
                 new StateCursor(
-                        (int) reader.readSignedVarlong(),
-                        position + (int) reader.readSignedVarlong(),
-                        reader.readVarint() - 1,
-                        reader.readVarint() - 1,
-                        reader.readBoolean()));
+                        frontier, roomLength, correctionPosition, resumePosition, (flags & ALL_MEMBERS_FLAG) != 0),
+                (flags & GAP_FLAG) != 0 ? reader.readVarint() : NONE);
     }
 
     void write(ByteWriter writer) {
@@ -56,7 +68,10 @@ record RoomCursor(int position, int retractionIndex, StateCursor state) {
         writer.writeSignedVarint(state.frontier).writeSignedVarint((long) state.roomLength - position);
         writer.writeVarint(state.correctionPosition + 1L)
                 .writeVarint(state.resumePosition + 1L)
-                .writeBoolean(state.hasAllMembers);
+                .writeVarint((state.hasAllMembers ? ALL_MEMBERS_FLAG : 0) | (gapEndPosition == NONE ? 0 : GAP_FLAG));
+        if (gapEndPosition != NONE) {
+            writer.writeVarint(gapEndPosition);
+        }
     }
 
     /** Returns whether state events or synthetic redactions are still to be sent. */
@@ -68,6 +83,6 @@ record RoomCursor(int position, int retractionIndex, StateCursor state) {
     }
 
     RoomCursor forgetState() {
-        return new RoomCursor(position, retractionIndex, StateCursor.EMPTY);
+        return new RoomCursor(position, retractionIndex, StateCursor.EMPTY, gapEndPosition);
     }
 }

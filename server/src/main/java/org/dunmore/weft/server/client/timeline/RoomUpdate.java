@@ -55,6 +55,9 @@ final class RoomUpdate {
     private boolean isWindow;
     private boolean limited;
 
+    /** Whether the cursor may pass an event that the user cannot read. */
+    private boolean omitsUnreadableEvent;
+
     /** Whether the unread count may have changed through a message, redaction or receipt that the filter omits. */
     private boolean unreadChanged;
 
@@ -89,7 +92,8 @@ final class RoomUpdate {
         if (range == null) {
             return false;
         }
-        cursor = new RoomCursor(since.position(), readRetractions(since, maxBytes, false), since.state());
+        cursor = new RoomCursor(
+                since.position(), readRetractions(since, maxBytes, false), since.state(), since.gapEndPosition());
         previousBatch = HistoryToken.fromLogPosition(since.position());
         Retractions retractions = reader.view().getRetractions();
         // After the window, the remaining retractions would be sent for the skipped events too.
@@ -129,10 +133,11 @@ final class RoomUpdate {
         }
         isWindow = true;
         limited |= isShortened || !scan.isExhausted();
+        omitsUnreadableEvent = true;
         state.addSkippedState(since, endPosition);
         addLazyMembers(since.state(), endPosition);
         state.rewindWindow(timeline);
-        cursor = new RoomCursor(endPosition, since.retractionIndex(), state.renderEvents());
+        cursor = new RoomCursor(endPosition, since.retractionIndex(), state.renderEvents(), updateGap(since));
         byteCount += RenderedEvent.countBytes(timeline);
     }
 
@@ -175,7 +180,15 @@ final class RoomUpdate {
         chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
         state.addPage(stateRows, position, shownPositions);
         addLazyMembers(since.state(), startPosition);
-        cursor = new RoomCursor(position, retractionIndex, state.renderEvents());
+        cursor = new RoomCursor(position, retractionIndex, state.renderEvents(), updateGap(since));
+    }
+
+    /** Limits the timeline if events that an earlier response omitted may now be readable. Returns the next gap's end. */
+    private int updateGap(RoomCursor since) {
+        int endPosition = reader.access().getEndPosition();
+        boolean isGapUnreadable = since.gapEndPosition() == endPosition;
+        limited |= since.gapEndPosition() != RoomCursor.NONE && !isGapUnreadable;
+        return isGapUnreadable || (omitsUnreadableEvent && !reader.access().isJoined()) ? endPosition : RoomCursor.NONE;
     }
 
     /** Counts the unread messages below the cursor until {@code deadlineNanos}, and returns whether that is complete. */
@@ -305,6 +318,7 @@ final class RoomUpdate {
     private void addEvent(int position, int heldEndPosition) {
         StateRow.collectRows(room, position, position + 1, stateRows);
         if (!reader.access().canSee(position)) {
+            omitsUnreadableEvent = true;
             replaceUnreadableRedaction(position, heldEndPosition);
             return;
         }
