@@ -8,7 +8,7 @@ Found by a tester who reviewed the fixes. A bundle's writer regarded the origin 
 
 ## Fix
 
-A new bundle record marks the heads of a removal, and they are no evidence. Nor are heads without one of the recipient, which covers an earlier release's bundle with a kick or ban. Nor are heads that lack a kick or ban which the recipient holds, because that bundle may be a late one.
+A new bundle record marks the heads of a removal, and they are no evidence. Nor are heads without one of the recipient, which covers an earlier release's bundle with a kick or ban. For a late bundle, see [bug-late-bundle-erases-after-leave.md](bug-late-bundle-erases-after-leave.md).
 
 ## Test
 
@@ -16,4 +16,4 @@ A new bundle record marks the heads of a removal, and they are no evidence. Nor 
 
 ## Cost
 
-Bundle record 9, which earlier releases skip. Such an origin waits for the writer's next bundle with a new event, a link, or 7 days.
+Bundle record 9, which earlier releases skip. Such an origin waits for the writer's next bundle, a link, or 7 days.

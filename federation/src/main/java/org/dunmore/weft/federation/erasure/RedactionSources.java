@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -13,6 +14,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -21,6 +23,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Head;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +72,7 @@ final class RedactionSources {
         store = context.store();
         pollAlarm = new Alarm(context.scheduler(), this::pollConnections);
         transfers.setListener(this::recordCoverage);
+        transfers.setRedactionFinder(this::findUncoveredPosition);
         context.rooms().addTypeListener(EventTypes.REDACTION, (room, redaction) -> {
             if (Identifiers.isUserOfServer(redaction.getSender(), context.getServerName())) {
                 store.put(createSourceKey(room, redaction.getPosition()), EXEMPT_VALUE);
@@ -124,6 +128,32 @@ final class RedactionSources {
         } else {
             store.put(createSourceKey(room, redaction.getPosition()), sourceName.getBytes(UTF_8));
         }
+    }
+
+    private int findUncoveredPosition(Room room, String sourceName, List<Head> heads) {
+        byte[] sourceValue = sourceName.getBytes(UTF_8);
+        int[] uncoveredPosition = {room.getLength()};
+        store.scan(
+                createSourceKey(room, readCoveredLength(room, sourceName)),
+                createSourceKey(room, Integer.MAX_VALUE),
+                (key, value) -> {
+                    int position = Table.getKeyPart(key, 2);
+                    if (Arrays.equals(value, sourceValue) && !isInPastOfHeads(room, room.getEvent(position), heads)) {
+                        uncoveredPosition[0] = position;
+                        return false;
+                    }
+                    return true;
+                });
+        return uncoveredPosition[0];
+    }
+
+    /** The heads may omit a branch of a forked origin, so that only the head of another origin follows {@code event}. */
+    private boolean isInPastOfHeads(Room room, StoredEvent event, List<Head> heads) {
+        Origin origin = room.getOrigin(event);
+        return heads.stream()
+                .filter(head -> origin.getBranches().size() > 1
+                        || head.origin().equals(origin.getCertificate().key()))
+                .anyMatch(head -> views.apply(room).isInPast(event, room.findPosition(head.id())));
     }
 
     private void recordCoverage(Room room, String sourceName, int coveredLength) {

@@ -56,6 +56,15 @@ public final class IncompleteTransfers {
         void onTransferEnded(Room room, String sourceName, int coveredLength);
     }
 
+    /** Compares the redactions that await evidence with the heads of a bundle. */
+    public interface RedactionFinder {
+        /**
+         * Returns the position of the first redaction that {@code sourceName} delivered and that is not in the past of the
+         * stored {@code heads}, or the room's length.
+         */
+        int findUncoveredPosition(Room room, String sourceName, List<Head> heads);
+    }
+
     /** {@code isRemoval} says that the writer regards this server as removed, and has stated only that removal. */
     private record BundleHeads(Heads heads, boolean isRemoval) {}
 
@@ -69,6 +78,7 @@ public final class IncompleteTransfers {
     private final Map<String, BundleHeads> bundleHeadsByWriter = new HashMap<>();
 
     private Listener listener = (_, _, _) -> {};
+    private RedactionFinder redactionFinder = (_, _, _) -> 0;
 
     public IncompleteTransfers(NodeContext context, PeerManager peers, Replicator replicator) {
         this.context = context;
@@ -90,6 +100,10 @@ public final class IncompleteTransfers {
 
     public void setListener(Listener listener) {
         this.listener = listener;
+    }
+
+    public void setRedactionFinder(RedactionFinder redactionFinder) {
+        this.redactionFinder = redactionFinder;
     }
 
     /** Returns whether a server has claimed events of {@code room} that have not arrived, and dials such servers. */
@@ -165,6 +179,18 @@ public final class IncompleteTransfers {
             if (transfer != null) {
                 transfer.isRefused = true;
             }
+        } else if (room != null) {
+            recordStoredHeads(room, writerName);
+        }
+    }
+
+    /** A bundle without new events commits no pack, but its heads are evidence too. */
+    private void recordStoredHeads(Room room, String writerName) {
+        Transfer transfer = getTransfers(room).get(writerName);
+        if ((transfer == null || (!transfer.hasBacklog && transfer.missingHeadIds.isEmpty()))
+                && room.getServers().isJoined(context.getServerName())
+                && computeBundleCoverage(room, writerName) == room.getLength()) {
+            addTransfer(room, writerName).finishTransfer(room.getLength());
         }
     }
 
@@ -255,32 +281,29 @@ public final class IncompleteTransfers {
     }
 
     /**
-     * Returns whether the current bundle of {@code writerName} states all its heads of {@code room}. Those include one of
+     * Returns whether {@code bundle} states all its writer's heads of {@code room}. Those include one of
      * this server, which an earlier release's unmarked heads of a kick or ban do not.
      */
-    private boolean hasCompleteHeads(Room room, String writerName) {
-        BundleHeads bundle = bundleHeadsByWriter.get(writerName);
-        return bundle != null
+    private boolean hasCompleteHeads(Room room, BundleHeads bundle) {
+        return bundle.heads.roomId().equals(room.getId())
                 && !bundle.isRemoval
-                && includesRemovals(room, bundle.heads)
                 && bundle.heads.heads().stream()
                         .map(head -> room.getChains().findOrigin(head.origin()))
                         .anyMatch(origin ->
                                 origin != null && origin.getCertificate().name().equals(context.getServerName()));
     }
 
-    /** A bundle that lacks a kick or ban of a local user can be older than the bundle that delivered it. */
-    private boolean includesRemovals(Room room, Heads heads) {
-        return room.getServers()
-                .streamRemovalPositions(context.getServerName())
-                .mapToObj(room::getEvent)
-                .filter(removal -> !Identifiers.isUserOfServer(removal.getSender(), context.getServerName()))
-                .allMatch(removal -> heads.heads().stream()
-                        .anyMatch(head -> head.sequence() >= removal.getSequence()
-                                && head.origin()
-                                        .equals(room.getOrigin(removal)
-                                                .getCertificate()
-                                                .key())));
+    /**
+     * Returns the position below which the current bundle of {@code writerName} is evidence. A late bundle is none for a
+     * redaction that its writer did not hold yet, and delivered in another way.
+     */
+    private int computeBundleCoverage(Room room, String writerName) {
+        BundleHeads bundle = bundleHeadsByWriter.get(writerName);
+        return bundle != null
+                        && hasCompleteHeads(room, bundle)
+                        && listMissingIds(room, bundle.heads).isEmpty()
+                ? redactionFinder.findUncoveredPosition(room, writerName, bundle.heads.heads())
+                : 0;
     }
 
     /** A stream's reported count omits its backlog after a pack of duplicates. */
@@ -364,7 +387,7 @@ public final class IncompleteTransfers {
                             .distinct()
                             .limit(Head.MAX_COUNT)
                             .toList(),
-                    hasCompleteHeads(room, sourceName) ? room.getLength() : 0);
+                    computeBundleCoverage(room, sourceName));
             isRefused = false;
         }
 
@@ -406,7 +429,7 @@ public final class IncompleteTransfers {
         void updateTransfer(boolean isAwaited) {
             long now = context.scheduler().getNow();
             if (removeStoredHeads()) {
-                finishTransfer(coveredLength);
+                finishTransfer(Math.max(coveredLength, computeBundleCoverage(room, sourceName)));
                 return;
             }
             if (now - lastProgressMillis >= TIMEOUT.toMillis()) {

@@ -11,6 +11,7 @@ import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -111,28 +112,70 @@ class ErasureEvidenceTest {
         assertThat(isErased(ORIGIN)).isTrue();
     }
 
-    @Test
-    void lateBundleIsNoEvidenceForARedactionThatCameWithAKick() {
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void lateBundleIsNoEvidenceForARedactionThatCameWithAKick(boolean hasLocalLeave, boolean hasNewEvent) {
         setModeratorLevels(50);
         fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN, RELAY);
         fixture.splitNetwork(ORIGIN);
         fixture.splitNetwork(CREATOR);
-        fixture.sendMessage(CREATOR);
+        if (hasNewEvent) {
+            fixture.sendMessage(CREATOR);
+        }
         List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, CREATOR, ORIGIN, false);
         setModeratorLevels(0);
         fixture.awaitEvent(RELAY, redactTarget(MODERATOR));
         EventId kick = fixture.setMembership(RELAY, ORIGIN, "leave");
         simulation.awaitResult(fixture.getServer(ORIGIN).getUser("newcomer").joinRoom(fixture.roomId()));
+        SimulatedUser visitor = fixture.getServer(ORIGIN).getUser("visitor");
+        simulation.awaitResult(visitor.joinRoom(fixture.roomId()));
         fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR, RELAY));
         fixture.awaitEvent(CREATOR, kick);
 
         importBundle(CREATOR, ORIGIN);
         simulation.runFor(SETTLE_MILLIS);
+        if (hasLocalLeave) {
+            simulation.awaitResult(visitor.setMembership(fixture.roomId(), visitor, "leave"));
+        }
         BundleTransport.importBundle(fixture, ORIGIN, lateBundle);
         simulation.runFor(SETTLE_MILLIS);
 
         assertThat(fixture.hasEvent(ORIGIN, kick)).isTrue();
         assertThat(isErased(ORIGIN)).isFalse();
+    }
+
+    @Test
+    void bundleWhoseWriterLacksAKickIsEvidenceForItsOwnRedaction() {
+        SimulatedUser visitor = fixture.getServer(ORIGIN).getUser("visitor");
+        simulation.awaitResult(visitor.joinRoom(fixture.roomId()));
+        fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN, RELAY);
+        fixture.splitNetwork(MODERATOR);
+        fixture.awaitEvent(
+                ORIGIN,
+                simulation.awaitResult(fixture.getUser(CREATOR).setMembership(fixture.roomId(), visitor, "leave")));
+        redactTarget(MODERATOR);
+
+        importBundle(MODERATOR, ORIGIN);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    @Test
+    void bundleWithoutNewEventsIsEvidenceForAnEarlierRedaction() {
+        fixture.splitNetwork(ORIGIN);
+        redactTarget(MODERATOR);
+        fixture.setMembership(MODERATOR, ORIGIN, "ban");
+        simulation.awaitResult(fixture.getServer(ORIGIN).getUser("newcomer").joinRoom(fixture.roomId()));
+        fixture.splitNetwork(MODERATOR);
+        BundleTransport.exchangeBundles(fixture, MODERATOR, ORIGIN);
+        simulation.runFor(SETTLE_MILLIS);
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        importBundle(MODERATOR, ORIGIN);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
     }
 
     @Test
