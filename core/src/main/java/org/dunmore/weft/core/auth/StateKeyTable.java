@@ -53,7 +53,7 @@ public final class StateKeyTable {
                 indexedKeys.set(index);
                 encodedKeys.indexString(index, encoded);
             }
-            cache.put(roomNumber, index, key);
+            cache.offerValue(roomNumber, index, key);
         }
         return key;
     }

@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A least-recently-used cache with a limit on the total size of its values. Deterministic and not thread-safe. */
 public final class SizedCache<V> {
+    private static final int ADMISSION_INTERVAL = 32;
+
     private final Long2ObjectLinkedOpenHashMap<V> values = new Long2ObjectLinkedOpenHashMap<>();
     private final ToIntFunction<V> sizeFunction;
     private final long maxBytes;
     private long totalBytes;
+    private int overflowCount;
 
     public SizedCache(long maxBytes, ToIntFunction<V> sizeFunction) {
         this.maxBytes = maxBytes;
@@ -31,6 +34,16 @@ public final class SizedCache<V> {
         totalBytes += sizeFunction.applyAsInt(value) - (replaced == null ? 0 : sizeFunction.applyAsInt(replaced));
         while (totalBytes > maxBytes) {
             totalBytes -= sizeFunction.applyAsInt(values.removeFirst());
+        }
+    }
+
+    /**
+     * Like {@link #put}, but a full cache takes only one of {@link #ADMISSION_INTERVAL} values. A scan then evicts few entries,
+     * and its values are collected young.
+     */
+    public void offerValue(int roomNumber, int position, V value) {
+        if (totalBytes + sizeFunction.applyAsInt(value) <= maxBytes || ++overflowCount % ADMISSION_INTERVAL == 0) {
+            put(roomNumber, position, value);
         }
     }
 

@@ -113,7 +113,7 @@ final class EventRecords {
         if (event == null) {
             event = decodeEvent(index);
             decodeListener.accept(event);
-            cache.put(roomNumber, index, event);
+            cache.offerValue(roomNumber, index, event);
         }
         return event;
     }
