@@ -1,7 +1,7 @@
 package org.dunmore.weft.core.graph;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +40,7 @@ public final class LastServers {
     private static List<StateEvent> listLastDepartures(Room room, RoomState state) {
         StateGraph graph = room.getStateGraph();
         List<StateEvent> departures =
-                RoomServers.selectMaximalEvents(graph, RoomServers.listEndsOfJoins(state, _ -> true));
+                RoomServers.selectMaximalEvents(graph, RoomServers.listEndsOfJoins(graph, state, _ -> true));
         if (departures.size() < 2) {
             return departures;
         }
@@ -81,7 +81,7 @@ public final class LastServers {
     public static Map<String, Integer> findReopeningJoins(Room room, String serverName) {
         StateEvent oldestJoin = findOldestJoin(room.getCurrentState());
         Map<String, Integer> positionsByServer = new TreeMap<>();
-        for (StateEvent join : listServerJoins(room.getCurrentState(), serverName)) {
+        for (StateEvent join : listServerJoins(room, serverName)) {
             // Avoids the resolution of old states in a room that has had a joined user ever since.
             if (oldestJoin == null || !room.getStateGraph().includesEvent(join.getFrontierBefore(), oldestJoin)) {
                 findLastServers(room, room.getState(join.getFrontierBefore()))
@@ -112,20 +112,21 @@ public final class LastServers {
     }
 
     /** Returns the joins before which {@code serverName} had no joined user, in the order of the log. */
-    private static List<StateEvent> listServerJoins(RoomState state, String serverName) {
-        List<StateEvent> memberEvents = new ArrayList<>();
-        state.forEach(current -> {
+    private static List<StateEvent> listServerJoins(Room room, String serverName) {
+        StateGraph graph = room.getStateGraph();
+        BitSet memberIndexes = new BitSet();
+        room.getCurrentState().forEach(current -> {
             if (current.getMembership() != Membership.NONE
                     && Identifiers.isUserOfServer(current.getStateKey(), serverName)) {
                 for (StateEvent event = current; event != null; event = event.getReplacedEvent()) {
-                    memberEvents.add(event);
+                    memberIndexes.set(event.getIndex());
                 }
             }
         });
-        memberEvents.sort(Comparator.comparingInt(StateEvent::getPosition));
         Set<String> joinedUserIds = new HashSet<>();
-        List<StateEvent> joins = new ArrayList<>();
-        for (StateEvent event : memberEvents) {
+        List<StateEvent> joins = graph.createEventList();
+        for (int index = memberIndexes.nextSetBit(0); index >= 0; index = memberIndexes.nextSetBit(index + 1)) {
+            StateEvent event = graph.getEvent(index);
             if (event.getMembership() != Membership.JOIN) {
                 joinedUserIds.remove(event.getStateKey());
             } else if (joinedUserIds.add(event.getStateKey()) && joinedUserIds.size() == 1) {
@@ -136,14 +137,7 @@ public final class LastServers {
     }
 
     private static @Nullable StateEvent findOldestJoin(RoomState state) {
-        List<StateEvent> joins = new ArrayList<>();
-        state.forEach(event -> {
-            if (event.getMembership() == Membership.JOIN) {
-                joins.add(event);
-            }
-        });
-        return joins.stream()
-                .min(Comparator.comparingInt(StateEvent::getPosition))
-                .orElse(null);
+        List<StateEvent> joins = state.listEvents(event -> event.getMembership() == Membership.JOIN);
+        return joins.isEmpty() ? null : joins.getFirst();
     }
 }

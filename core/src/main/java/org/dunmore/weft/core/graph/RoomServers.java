@@ -2,6 +2,7 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -92,7 +93,10 @@ public final class RoomServers {
 
     /** Returns the position of the latest event that ended a join of a user of {@code serverName}, or -1. */
     public int findRemovalPosition(String serverName) {
-        return listEndsOfJoins(room.getCurrentState(), userId -> Identifiers.isUserOfServer(userId, serverName))
+        return listEndsOfJoins(
+                        room.getStateGraph(),
+                        room.getCurrentState(),
+                        userId -> Identifiers.isUserOfServer(userId, serverName))
                 .stream()
                 .mapToInt(StateEvent::getPosition)
                 .max()
@@ -172,9 +176,9 @@ public final class RoomServers {
     /** Returns the elements of {@code events} that are not in the past of another. */
     static List<StateEvent> selectMaximalEvents(StateGraph graph, List<StateEvent> events) {
         List<StateEvent> maximalEvents = new ArrayList<>();
-        for (StateEvent event : events.stream()
-                .sorted(Comparator.comparingInt(StateEvent::getPosition).reversed())
-                .toList()) {
+        int[] indexes = events.stream().mapToInt(StateEvent::getIndex).sorted().toArray();
+        for (int index : IntArrays.reverse(indexes)) {
+            StateEvent event = graph.getEvent(index);
             if (maximalEvents.stream().noneMatch(later -> graph.includesEvent(later.getFrontierBefore(), event))) {
                 maximalEvents.add(event);
             }
@@ -211,8 +215,8 @@ public final class RoomServers {
     }
 
     /** Returns, for each selected user, the latest event in the lineage of {@code state} that replaced a join. */
-    static List<StateEvent> listEndsOfJoins(RoomState state, Predicate<String> selectsUser) {
-        List<StateEvent> ends = new ArrayList<>();
+    static List<StateEvent> listEndsOfJoins(StateGraph graph, RoomState state, Predicate<String> selectsUser) {
+        List<StateEvent> ends = graph.createEventList();
         state.forEach(current -> {
             if (current.getType().equals(EventTypes.MEMBER) && selectsUser.test(current.getStateKey())) {
                 Stream.iterate(current, event -> event.getReplacedEvent() != null, StateEvent::getReplacedEvent)

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.gateway;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Identifiers;
@@ -28,7 +29,7 @@ public final class InviteWithdrawals {
                 .filter(event -> event.getMembership() != Membership.NONE
                         && Identifiers.isUserOfServer(event.getStateKey(), serverName)
                         && state.getMembership(event.getStateKey()) != Membership.INVITE)
-                .toList();
+                .collect(Collectors.toCollection(graph::createEventList));
         Set<StateEvent> answeredInvites = new HashSet<>();
         for (StateEvent event : memberEvents) {
             StateEvent replaced = event.getSender().equals(event.getStateKey()) ? event.getReplacedEvent() : null;
