@@ -4,7 +4,7 @@
 - **Cause.** A partly authorized pack has uncommitted state events that hold their positions in the log. Any append invalidated them, so every send waited.
 - **Fix.** A message that cites all tips adds nothing to the state graph. It is now appended at once, without a commit of that graph, and the pack's rows and state events move behind it at their commit.
   Any other writer waits for at most 25 slices, about half a second, and then makes the pack start over. That happens once between two stored packs, so that writers cannot starve imports.
-- **Tests.** `CostlyPackTest`, `TextStoreTest.messagesBetweenSlicesPrecedeThePack`.
+- **Tests.** `CostlyPackTest`, which also checks that all joins of the pack enter the state, and `TextStoreTest.messagesBetweenSlicesPrecedeThePack`.
 - **Cost.** A costly pack can be authorized twice. No change of format or protocol, and no verdict depends on a position.
 
 ## Still open

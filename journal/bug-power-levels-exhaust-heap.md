@@ -14,7 +14,7 @@ The tests missed it because the only test of retained heap, `ForkFloodTest`, sen
 - The levels of an event are one sorted byte array (`LevelTable`), in the table `LEVEL_TABLES`, behind a cache of 4 MiB for all rooms. Only uncommitted tables stay in the heap.
 - Tables hold names, so a listed name takes no state key. `MessageRestrictions` is a filter of 4,096 bits, and `UserChanges` has at most 16 hashes. Both only select a faster path.
 - A start reads no table: a sender's level is computed at its first use.
-- Earlier data opens unchanged. Its tables are parsed from the log, whose remnants keep all levels. Its keys that no event uses are unloaded block by block. One is read again on demand,
+- Earlier data opens unchanged. Its tables are parsed from the log, whose remnants keep all levels. Its keys that no event uses stay out of the hash table. One enters it when it is read,
   because the row of an inert event, or a later join, can refer to it.
 
 | Considered | Why not |
@@ -33,19 +33,5 @@ The tests missed it because the only test of retained heap, `ForkFloodTest`, sen
 - The data format is 6, because earlier releases would read the new events' levels as unchanged.
 - Each power levels event takes up to twice its content again on disk, before compression. Comparing two tables is linear in their size, not in their difference.
 - Registration reserves the names in a room's current levels, and no longer those that only replaced levels listed.
-- A store that an attack filled under format 5 keeps 4 bytes of heap for each unloaded name, and 16 more once that room has resolved a conflict.
 
-## Still open
-
-Each state event keeps a record in the heap, whatever its content (`StateMemoryTest.manySmallStateEventsTakeBoundedHeap`, expected to fail). 15,000 events with one key add 5.3 MB, about 350 bytes each.
-No fix has been built. Smaller records could pass the test's 140 bytes an event without giving a bound. A bound needs all of these steps, which are untested:
-
-| In the heap | Step |
-|---|---|
-| `StateEvent`, its ID and its `StateChange` | Compare events by index instead of identity, and hold `replaced`, `lineageJump` and the levels as indexes. Then load pages of events through a shared cache. `STATE_EVENTS` blocks follow commits, so this needs a table of fixed pages and a migration |
-| `AuthGraph`'s edges, 48 bytes an event | Page them with the events. An append changes the inbound list of an old event, so those lists need a table of their own |
-| `StateKeyTable`, `FrontierTable` | An index in the store from a key, or a list of elements, to its number |
-| `RoomState` and the causal pasts | They grow with the keys and events, so their nodes must be stored and loaded too |
-| Scans of all state events in `RoomServers`, `RightRevocations`, `ForkedInvites` and others | Stored results, or each start reads every page |
-
-A resolution would then read from disk, and must be charged for that. Refusing state events beyond a count is no alternative, because it would change verdicts.
+Small state events had the same effect: see [their entry](bug-state-events-exhaust-heap.md).

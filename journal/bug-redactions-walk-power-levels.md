@@ -10,4 +10,9 @@ and that for a repair keeps skip pointers.
 
 **Test.** `RepairCostTest`.
 
-**Cost.** About 1 MiB more for a room at most, and one map entry for each skipped event. A redaction with such a revocation still costs one check for each distinct user who has edited the levels.
+**Cost.** Up to 65,536 cached grants for a room, and one map entry for each skipped event.
+
+**Many editors.** A redaction with such a revocation at first cost one check for each distinct user who had edited the levels. It now checks only the users whom the concurrent revocations name,
+and finds their grants in checkpoints that share memory (`RepairCostTest.evaluatesRedactionsIndependentlyOfTheNumberOfEditors`, `concurrentDemotionChecksOnlyItsTargetAmongTheEditors`).
+It still checks every editor after over 16 concurrent revocations, or one that changes over 16 users or another property (`manyConcurrentRevocationsCheckOnlyTheirTargetsAmongTheEditors`, expected to fail).
+Without that limit, every redaction would pay for each of a thousand concurrent bans.
