@@ -10,6 +10,8 @@ Recorded at d310361: in `unequal-links` on real servers, the p99 in the first 5 
 3. **A handshake that had waited in a queue set the expected round trip for good.** The last pong now corrects it.
 4. **The search ignored a candidate that had been heard after the cut**, if that was over 0.5 s ago, and waited a round trip for its pong.
 5. **The second and third server of a site refused a child that was not its site's top server**, although the cut had made it that. Its events waited for a trial. They now refuse it only in a heal.
+6. **The lost parent's report of a gap forbade its replacement.** A new stream in a busy room reports a gap for a moment, and the cut kept that report in force until the connection closed: 5.5 s in one real run after the fixes above.
+   Outside a heal, a report now counts only if packs have arrived (`LateDeliveryTest.gapReportOfALostParentDoesNotDelayItsReplacement`).
 
 ## Results
 
@@ -34,7 +36,7 @@ Recorded at d310361: in `unequal-links` on real servers, the p99 in the first 5 
 
 ## Cost
 
-A ping for each burst of live packs. A parent on a young, congested connection can be replaced once before its delays are measured. Outside a heal, three servers of a site follow a hostile child in a large room, not one.
+A ping for each burst of live packs. A parent on a young, congested connection can be replaced once before its delays are measured: the 332 rooms of the simulated `unequal-links` changed 27 parents in 20 s, against 15. Outside a heal, three servers of a site follow a hostile child in a large room, not one.
 
 ## The runner
 

@@ -127,17 +127,6 @@ final class ParentSearch {
                         && !isLate(peer)
                         && !demotions.isDemoted(peer, now))
                 .toList();
-        long unansweredMillis = requireNonNull(silentParent.getConnection()).getUnansweredSinceMillis();
-        for (Peer option : options) {
-            Connection connection = option.getConnection();
-            if (wasAliveAt(option, Math.max(startMillis, now - ConnectionPlanner.LEASE_MILLIS / 2))
-                    || (connection != null && isLate(silentParent) && connection.wasHeardSince(unansweredMillis))) {
-                return option;
-            }
-            if (connection != null && connection.mayPing()) {
-                connection.sendMessage(new Ping());
-            }
-        }
         // Most cuts separate whole sites.
         List<Peer> likelyOptions = options.stream()
                 .filter(peer -> !peer.isShared() || !peer.getSite().equals(silentParent.getSite()))
@@ -146,6 +135,21 @@ final class ParentSearch {
         Optional<Peer> nearest = likelyOptions.stream()
                 .filter(peer -> peer.isShared() && peer.isConnected())
                 .min(Comparator.comparingInt(topology::getRankInSite).thenComparingInt(Peer::getMinRoundTripMillis));
+        long unansweredMillis = requireNonNull(silentParent.getConnection()).getUnansweredSinceMillis();
+        for (Peer option : options) {
+            Connection connection = option.getConnection();
+            // Such bytes may have been in flight at the cut, so a third site is preferred to the parent's.
+            boolean probablyAlive = connection != null
+                    && isLate(silentParent)
+                    && connection.wasHeardSince(unansweredMillis)
+                    && (nearest.isEmpty() || likelyOptions.contains(option));
+            if (probablyAlive || wasAliveAt(option, Math.max(startMillis, now - ConnectionPlanner.LEASE_MILLIS / 2))) {
+                return option;
+            }
+            if (connection != null && connection.mayPing()) {
+                connection.sendMessage(new Ping());
+            }
+        }
         if (nearest.isPresent() && isLate(silentParent)) {
             return nearest.get();
         }

@@ -23,6 +23,9 @@ final class ParentSelector {
     /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
     static final long SETTLE_MILLIS = 8000;
 
+    /** The time between two packs of a gap on the slowest links. */
+    private static final long MAX_PACK_INTERVAL_MILLIS = 60_000;
+
     private final String serverName;
     private final PeerManager peers;
     private final RoomReplica replica;
@@ -68,7 +71,7 @@ final class ParentSelector {
         }
         replaceParentIfLate(now);
         boolean silent = isParentSilent(now);
-        selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent()), now);
+        selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent(now)), now);
         Peer successor = parent == null
                 ? search.findParent(now)
                 : silent ? search.findSuccessor(parent, peers.isHealing(), now) : findBetterParent(parent, now);
@@ -83,7 +86,7 @@ final class ParentSelector {
         if (parent == null
                 ? !topology.getCandidates().isEmpty()
                 : isParentSilent(now)
-                        || (!ParentSearch.wasAliveAt(parent, parentSinceMillis) && mayReplaceSilentParent())) {
+                        || (!ParentSearch.wasAliveAt(parent, parentSinceMillis) && mayReplaceSilentParent(now))) {
             return search.getNextPollMillis(now);
         }
         search.endSearch();
@@ -143,15 +146,18 @@ final class ParentSelector {
                                 && now - parentSinceMillis
                                         > requireNonNull(parent.getConnection()).getExpectedRoundTripMillis()
                                                 + ParentSearch.POLL_MILLIS / 4))
-                && mayReplaceSilentParent();
+                && mayReplaceSilentParent(now);
     }
 
     /**
      * In a heal a silent parent may only be busy, or behind a full link. It stays the parent, and the fetch scheduler goes
-     * around it. Only within a site is a replacement cheap enough for the rooms that have no gap.
+     * around it. Only within a site is a replacement cheap enough for the rooms that have no gap. Outside a heal, the
+     * report of a gap counts only if packs have arrived, because a lost parent cannot end its report.
      */
-    private boolean mayReplaceSilentParent() {
-        return !replica.isGapReported() && (!peers.isHealing() || (parent != null && !parent.isShared()));
+    private boolean mayReplaceSilentParent(long now) {
+        return peers.isHealing()
+                ? !replica.isGapReported() && parent != null && !parent.isShared()
+                : !replica.isGapReported() || now - replica.getLastBulkMillis() > MAX_PACK_INTERVAL_MILLIS;
     }
 
     private @Nullable Peer findBetterParent(Peer current, long now) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +62,30 @@ class LateDeliveryTest {
             }
         }
         return simulation.getNowMillis() - startMillis;
+    }
+
+    /** A new stream of a busy room reports a gap for a moment, and a cut can destroy the end of that report. */
+    @Test
+    void gapReportOfALostParentDoesNotDelayItsReplacement() {
+        TreeFixture fixture = new TreeFixture("abc")
+                .addLink("ab", 10_000_000, 40)
+                .addLink("ac", 10_000_000, 40)
+                .addLink("bc", 10_000_000, 600);
+        AtomicReference<RoomId> reportedRoomId = new AtomicReference<>();
+        Fixture.rewriteMessages(
+                fixture.simulation.getServer(0),
+                message -> reportedRoomId.get() != null && message instanceof Message.Announce
+                        ? new Message.Backlog(reportedRoomId.get(), 100_000)
+                        : message);
+        RoomId roomId = fixture.startServers().createRankedRoom(0, 1, 2);
+        reportedRoomId.set(roomId);
+        fixture.exchangeMessages(roomId, 0);
+        fixture.simulation.runFor(25_000);
+        assertThat(fixture.getParents(roomId)).containsEntry(2, 0);
+
+        fixture.cutSites("a", "bc");
+
+        assertThat(fixture.exchangeMessages(roomId, 1, 2)).isLessThan(2600);
     }
 
     /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
