@@ -153,7 +153,9 @@ class StateMemoryTest {
         }
     }
 
+    /** Waits first, because a server holds the events of a pack while a worker encodes it. */
     private long[] measureServers() {
+        fixture.simulation().runFor(10_000);
         return fixture.simulation().getServers().stream()
                 .mapToLong(RetainedSize::measureBytes)
                 .toArray();
