@@ -42,6 +42,7 @@ final class DeclinedInvites {
     private final ServerContext context;
     private final RoomAccess rooms;
     private final DeclineQueries queries;
+    private final LostInviteQueries lostInviteQueries;
     private final JsonTable table;
     private final LinkedHashMap<Key, Decline> declines = new LinkedHashMap<>();
     private final Set<Key> runningKeys = new HashSet<>();
@@ -54,7 +55,9 @@ final class DeclinedInvites {
             @Nullable String source,
             @Nullable String reason) {}
 
-    DeclinedInvites(ServerContext context, RoomAccess rooms, DeclineQueries queries) {
+    DeclinedInvites(
+            ServerContext context, RoomAccess rooms, DeclineQueries queries, LostInviteQueries lostInviteQueries) {
+        this.lostInviteQueries = lostInviteQueries;
         this.queries = queries;
         this.context = context;
         this.rooms = rooms;
@@ -168,6 +171,13 @@ final class DeclinedInvites {
         } else if (failure != null) {
             LOG.warn("cannot write the leave of {} in {}", key.userId, key.roomId, failure);
         } else if (awaitsInvite(context.rooms().findRoom(key.roomId), decline)) {
+            if (decline.source != null) {
+                lostInviteQueries.checkInvite(decline.source, key.roomId, key.userId, decline.inviteId, () -> {
+                    if (decline.equals(declines.get(key))) {
+                        removeDecline(key);
+                    }
+                });
+            }
             return;
         }
         removeDecline(key);

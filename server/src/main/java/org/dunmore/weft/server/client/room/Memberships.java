@@ -38,6 +38,7 @@ public final class Memberships {
     private final JsonTable forgottenRooms;
     private final DeclinedInvites declinedInvites;
     private final DeferredLeaves deferredLeaves;
+    private final LostInviteQueries lostInviteQueries;
 
     public Memberships(
             ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles, RemoteQueries queries) {
@@ -48,7 +49,9 @@ public final class Memberships {
         pendingJoins = new PendingJoins(context);
         inviteeServers = new InviteeServers(context);
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
-        declinedInvites = new DeclinedInvites(context, rooms, new DeclineQueries(context, rooms, queries));
+        lostInviteQueries = new LostInviteQueries(context, queries);
+        declinedInvites =
+                new DeclinedInvites(context, rooms, new DeclineQueries(context, rooms, queries), lostInviteQueries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
@@ -98,6 +101,24 @@ public final class Memberships {
             changeMembership(room, userId, userId, Membership.JOIN, reason);
         }
         confirmJoin(room.getId(), userId);
+    }
+
+    /** Ends the user's delivered invite in the background, if the inviter's server has lost it for good. */
+    void handleFailedJoin(RoomId roomId, String userId) {
+        findRemoteInvite(userId, roomId)
+                .ifPresent(invite -> lostInviteQueries.checkInvite(
+                        Identifiers.getServerName(
+                                invite.strippedState().getLast().sender()),
+                        roomId,
+                        userId,
+                        invite.eventId(),
+                        () -> {
+                            if (findRemoteInvite(userId, roomId)
+                                    .filter(listed -> listed.eventId().equals(invite.eventId()))
+                                    .isPresent()) {
+                                context.gateway().deleteInvite(userId, roomId);
+                            }
+                        }));
     }
 
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
