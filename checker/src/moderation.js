@@ -108,7 +108,9 @@ class RedactionRule {
   /** @param {RoomEvent} redaction @param {RoomEvent} target */
   isSatisfied(redaction, target) {
     return (
-      !this.possible.revocations.listForRedaction(redaction).some((event) => this.#isEffective(event)) &&
+      !this.possible.revocations
+        .listForRedaction(redaction)
+        .some((event) => this.#isEffective(event, redaction.sender)) &&
       !listSealKeys(redaction.sender).some((stateKey) => this.#wasVoid(redaction, stateKey)) &&
       (haveSameServer(redaction, target) || (this.#keptPower(redaction) && !this.#hasCanceledPromotion(redaction)))
     );
@@ -127,13 +129,28 @@ class RedactionRule {
     return lineage;
   }
 
-  /** @param {StateEvent} revocation */
-  #isEffective(revocation) {
+  /** @param {StateEvent} revocation @param {string} userId */
+  #keepsLevel(revocation, userId) {
+    const levels = this.#getLineage(POWER_LEVELS, "").find((event) => !event.hasAncestor(revocation))?.content;
+    const [senderLevel, targetLevel] = [revocation.sender, userId].map(
+      (id) => this.replica.room.stateGraph.rules?.getUserLevel(levels, id) ?? 0,
+    );
+    const requiredLevel =
+      revocation.type === MEMBER
+        ? levels?.[revocation.content.membership === "ban" ? "ban" : "kick"]
+        : (levels?.events?.[POWER_LEVELS] ?? levels?.state_default);
+    return revocation.sender === userId || (senderLevel >= (requiredLevel ?? 50) && senderLevel > targetLevel);
+  }
+
+  /** @param {StateEvent} revocation @param {string} userId */
+  #isEffective(revocation, userId) {
     const isInLineage = (/** @type {StateEvent} */ event) =>
       this.#getLineage(event.type, event.stateKey).includes(event);
     return (
       includesEvent(this.replica.frontier, revocation) &&
-      (isInLineage(revocation) || !this.possible.revocations.listForStateEvent(revocation).some(isInLineage))
+      (isInLineage(revocation) ||
+        (this.#keepsLevel(revocation, userId) &&
+          !this.possible.revocations.listForStateEvent(revocation).some(isInLineage)))
     );
   }
 
@@ -167,7 +184,9 @@ class RedactionRule {
     return listPromotionChain(room, levelsEvent, sender, levelsEvent?.content.redact ?? 50).some((promotion) =>
       this.possible.revocations
         .listForStateEvent(promotion)
-        .filter((revocation) => !includesEvent(frontierAfter, revocation) && this.#isEffective(revocation))
+        .filter(
+          (revocation) => !includesEvent(frontierAfter, revocation) && this.#isEffective(revocation, promotion.sender),
+        )
         .some((revocation) =>
           repairs.some(
             (repair) => repair.hasAncestor(promotion) && repair !== revocation && !repair.hasAncestor(revocation),
@@ -183,8 +202,9 @@ class RedactionRule {
       if (repair.type !== type || !this.#getLineage(type, repair.stateKey).includes(repair)) return false;
       let lift = redaction.room.stateGraph.getStateEvent(redaction.frontierAfter, type, repair.stateKey);
       for (; lift && !repair.hasAncestor(lift); lift = lift.replaced) {
-        const isCanceled = revocations.listForStateEvent(lift).some((event) => this.#isEffective(event));
-        if (isCanceled && lift.sender !== redaction.sender) return false;
+        const { sender } = lift;
+        const isCanceled = revocations.listForStateEvent(lift).some((event) => this.#isEffective(event, sender));
+        if (isCanceled && sender !== redaction.sender) return false;
       }
       return true;
     });

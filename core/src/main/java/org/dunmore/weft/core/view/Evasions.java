@@ -80,7 +80,7 @@ final class Evasions {
                     return moderatorFilter.test(candidate.getSender()) && isOverridden(candidate);
                 },
                 revocation -> deniesRight(revocation, right)
-                        && revocations.isEffective(revocation)
+                        && revocations.isEffective(revocation, event.getSender())
                         && matches.add(revocation));
         return matches.stream().findFirst();
     }

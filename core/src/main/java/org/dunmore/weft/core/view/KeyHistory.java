@@ -269,7 +269,7 @@ final class KeyHistory {
                 && (event.getSender().equals(target)
                         || !hasRevokedSource(
                                 lift,
-                                (source, revocation) -> revocations.isEffective(revocation)
+                                (source, revocation) -> revocations.isEffective(revocation, source.getSender())
                                         && (!revocations.isInCurrentLineage(event)
                                                 || isKeptByRepair(source, revocation)
                                                 || isWithdrawn(lift))));
@@ -298,6 +298,7 @@ final class KeyHistory {
     }
 
     private boolean isCanceled(Grant grant) {
-        return hasRevokedSource(grant, (_, revocation) -> view.getRevocations().isEffective(revocation));
+        return hasRevokedSource(
+                grant, (source, revocation) -> view.getRevocations().isEffective(revocation, source.getSender()));
     }
 }

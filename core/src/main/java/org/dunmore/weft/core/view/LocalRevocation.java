@@ -221,7 +221,7 @@ final class LocalRevocation {
                         && !descendsFrom(repair, other)
                         && (!source.equals(grant.event())
                                 || kind.getValue(room, repair, grant.target()) > getValueBefore(grant))
-                        && view.getRevocations().isEffective(other));
+                        && view.getRevocations().isEffective(other, source.getSender()));
     }
 
     private long getValue(Grant grant) {

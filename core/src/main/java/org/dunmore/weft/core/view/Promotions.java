@@ -68,7 +68,7 @@ final class Promotions {
                 && hasRevokedPromotion(
                         redaction,
                         levels.getRedactLevel(),
-                        (promotion, revocation) -> revocations.isEffective(revocation)
+                        (promotion, revocation) -> revocations.isEffective(revocation, promotion.getSender())
                                 && streamRepairsBetween(promotion, revocation)
                                         .findAny()
                                         .isPresent());

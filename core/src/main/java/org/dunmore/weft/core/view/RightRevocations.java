@@ -93,7 +93,7 @@ public final class RightRevocations {
 
     /** Returns whether a revocation of the sender that {@link #isEffective} is concurrent with the accepted {@code event}. */
     public boolean isCanceled(StoredEvent event) {
-        return hasConcurrentRevocation(event, this::isEffective);
+        return hasConcurrentRevocation(event, revocation -> isEffective(revocation, event.getSender()));
     }
 
     /** Returns whether a revocation of the sender that {@code filter} accepts is concurrent with the accepted {@code event}. */
@@ -127,12 +127,27 @@ public final class RightRevocations {
     }
 
     /**
-     * Returns whether {@code revocation} is in the lineage of the current state, or no revocation of its own sender in that
-     * lineage is concurrent with it.
+     * Returns whether a revocation of {@code userId} is in the lineage of the current state, or neither concurrent levels nor
+     * a concurrent revocation in that lineage took its sender's right to it.
      */
-    public boolean isEffective(StateEvent revocation) {
+    public boolean isEffective(StateEvent revocation, String userId) {
         return isInCurrentLineage(revocation)
-                || !hasConcurrentRevocation(room.getEvent(revocation.getPosition()), this::isInCurrentLineage);
+                || (keepsLevel(revocation, userId)
+                        && !hasConcurrentRevocation(room.getEvent(revocation.getPosition()), this::isInCurrentLineage));
+    }
+
+    private boolean keepsLevel(StateEvent revocation, String userId) {
+        PowerLevels levels = room.getStateGraph()
+                .getPowerLevels(
+                        findNewestNonDescendant(room.getEvent(revocation.getPosition()), EventTypes.POWER_LEVELS, ""));
+        long senderLevel = levels.getUserLevel(revocation.getSender());
+        long requiredLevel = switch (revocation.getMembership()) {
+            case BAN -> levels.getBanLevel();
+            case LEAVE -> levels.getKickLevel();
+            default -> levels.getRequiredLevel(EventTypes.POWER_LEVELS, true);
+        };
+        return revocation.getSender().equals(userId)
+                || (senderLevel >= requiredLevel && senderLevel > levels.getUserLevel(userId));
     }
 
     /**
