@@ -61,6 +61,17 @@ public final class RoomRegistry {
 
     /** Loads the rooms in {@code store}. {@code wallClock} gives the timestamps of this server's events. */
     public RoomRegistry(KeyValueStore store, ServerIdentity identity, LongSupplier wallClock) {
+        this(store, identity, wallClock, (_, failure) -> {
+            throw failure;
+        });
+    }
+
+    /** Omits each room that fails to load, unless {@code failureHandler} throws. Such a registry is for reading only. */
+    public RoomRegistry(
+            KeyValueStore store,
+            ServerIdentity identity,
+            LongSupplier wallClock,
+            BiConsumer<RoomId, RuntimeException> failureHandler) {
         this.store = store;
         this.identity = identity;
         this.wallClock = wallClock;
@@ -70,7 +81,13 @@ public final class RoomRegistry {
             storedRooms.put(new ByteReader(key, 1, key.length).readInt(), RoomId.read(new ByteReader(value)));
             return true;
         });
-        storedRooms.forEach((number, roomId) -> addRoom(roomId, number));
+        storedRooms.forEach((number, roomId) -> {
+            try {
+                addRoom(roomId, number);
+            } catch (RuntimeException e) {
+                failureHandler.accept(roomId, e);
+            }
+        });
         // A store that lost its tables but kept its write-ahead log has rows of rooms that it no longer lists.
         for (Table table : List.of(Table.SEGMENTS, Table.TAIL_ROWS)) {
             Integer lastNumber = store.findLast(

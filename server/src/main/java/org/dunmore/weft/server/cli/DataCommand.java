@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
@@ -56,12 +57,15 @@ abstract class DataCommand implements Callable<Integer> {
         return uploadCount == 0 ? content : content + " (uploaded files: " + uploadCount + ")";
     }
 
-    /** Returns a line that names the uploads which the database in {@code directory} lists but has no file for, or "". */
-    private static String describeMissingUploads(Path directory, ServerConfig config) {
-        List<MediaId> ids;
+    /** Returns the uploads which the database in {@code directory} lists but has no file for. */
+    private static List<MediaId> listMissingUploads(Path directory, ServerConfig config) {
         try (Database database = Database.openForSalvage(directory)) {
-            ids = new MediaDirectory(directory).listMissingUploads(new OverlayStore(database), config.media());
+            return new MediaDirectory(directory).listMissingUploads(new OverlayStore(database), config.media());
         }
+    }
+
+    /** Returns a line that names the uploads {@code ids}, or "". */
+    private static String describeMissingUploads(List<MediaId> ids) {
         return ids.isEmpty()
                 ? ""
                 : "\nWarning: " + ids.size() + " uploaded files are missing from media/uploads, such as "
@@ -107,7 +111,7 @@ abstract class DataCommand implements Callable<Integer> {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             requireAccess(config.dataDirectory());
             return "Verified " + verifyDirectory(config.dataDirectory(), config)
-                    + describeMissingUploads(config.dataDirectory(), config);
+                    + describeMissingUploads(listMissingUploads(config.dataDirectory(), config));
         }
     }
 
@@ -125,12 +129,18 @@ abstract class DataCommand implements Callable<Integer> {
             }
             Path staging = createStagingDirectory(target);
             try {
+                MediaDirectory media = new MediaDirectory(config.dataDirectory());
+                Set<MediaId> initialIds = Set.copyOf(media.listUploadIds());
                 copyCheckpoint(config, staging);
                 Database.purgeBackup(staging);
-                new MediaDirectory(config.dataDirectory()).copyUploads(staging);
+                media.copyUploads(staging);
                 String content = verifyDirectory(staging, config);
                 DataDirectories.renameDirectory(staging, target);
-                return "Saved " + content + " in " + target + describeMissingUploads(target, config);
+                // A file that existed at the start and was not copied has been erased since the checkpoint.
+                List<MediaId> missingIds = listMissingUploads(target, config).stream()
+                        .filter(id -> !initialIds.contains(id))
+                        .toList();
+                return "Saved " + content + " in " + target + describeMissingUploads(missingIds);
             } finally {
                 DataDirectories.deleteDirectory(staging);
             }
@@ -184,7 +194,7 @@ abstract class DataCommand implements Callable<Integer> {
                     message += "; the previous data is in " + previous;
                 }
                 DataDirectories.renameDirectory(staging, dataDirectory);
-                return message + warning + describeMissingUploads(dataDirectory, config);
+                return message + warning + describeMissingUploads(listMissingUploads(dataDirectory, config));
             } finally {
                 DataDirectories.deleteDirectory(staging);
             }

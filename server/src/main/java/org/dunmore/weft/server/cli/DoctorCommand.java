@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.server.ServerSetup;
@@ -224,7 +226,8 @@ final class DoctorCommand implements Callable<Integer> {
                                         + " runs an earlier release, which cannot join rooms of version org.dunmore.weft.1,"
                                         + " and can hide or erase messages for redactions that this server"
                                         + " regards as canceled; upgrade it before anyone runs \"weft erase\" with an event there"));
-        status.otherWireFormats()
+        // A running server of data format 3 does not report this field.
+        Objects.requireNonNullElse(status.otherWireFormats(), Map.<String, String>of())
                 .forEach((name, wireFormat) -> printFinding(
                         Level.ERROR,
                         "peers",

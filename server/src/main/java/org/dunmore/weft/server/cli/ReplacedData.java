@@ -82,8 +82,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         addUnlistedUploads();
         recordLostJoins(source);
         if (!continues) {
-            restored.applyWrites(target -> Accounts.keepCurrentMemberships(
-                    source, () -> loadRooms(source).getRooms(), target));
+            keepCurrentMemberships(source);
             return formatWarning(
                     "the previous data does not continue the backup, so only its deactivations, revocations,"
                             + " erasure codes and uploads are kept");
@@ -92,6 +91,15 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                 ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
                 : formatWarning("accounts, logins, tokens, revocations and uploads are kept from the previous data, but"
                         + " that may itself have lost changes");
+    }
+
+    private void keepCurrentMemberships(KeyValueStore source) {
+        try {
+            restored.applyWrites(target -> Accounts.keepCurrentMemberships(
+                    source, () -> loadRooms(source), target, () -> loadRooms(new OverlayStore(restored))));
+        } catch (RuntimeException e) {
+            LOG.warn("cannot read the rooms in {}; users who were once deactivated may leave them", directory, e);
+        }
     }
 
     private void recordLostJoins(KeyValueStore source) {
@@ -104,19 +112,31 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     }
 
     private RoomRegistry loadRooms(KeyValueStore store) {
-        return new RoomRegistry(store, identity, System::currentTimeMillis);
+        return new RoomRegistry(
+                store,
+                identity,
+                System::currentTimeMillis,
+                (roomId, failure) -> LOG.warn(
+                        "cannot read room {} in {}, so its joins are not kept: {}",
+                        roomId,
+                        directory,
+                        failure.toString()));
     }
 
     /** Where the sequence numbers of a format 5 backup leave the order open, the accounts must show it. */
     private Relation compareWithBackup(Database replaced) {
         Relation relation = replaced.getHistory().compareWith(restored.getHistory());
         boolean isOrderKnown = relation == replaced.getHistory().compareWith(restored.getMaxHistory());
-        return isOrderKnown
-                        || (relation == Relation.PARTIAL_CONTINUATION
-                                && Accounts.hasCurrentCredentials(
-                                        new OverlayStore(replaced), new OverlayStore(restored)))
-                ? relation
-                : Relation.DIVERGED;
+        if (relation != Relation.PARTIAL_CONTINUATION) {
+            return isOrderKnown ? relation : Relation.DIVERGED;
+        }
+        KeyValueStore source = new OverlayStore(replaced);
+        KeyValueStore target = new OverlayStore(restored);
+        // After a restore by a format 5 release, the data has the same run, and other writes raise its sequence number.
+        boolean continues = isOrderKnown
+                ? Accounts.includesAccountsAndLogins(source, target)
+                : Accounts.hasCurrentCredentials(source, target);
+        return continues ? relation : Relation.DIVERGED;
     }
 
     /** Damage can remove the entry of an upload whose file is intact. */

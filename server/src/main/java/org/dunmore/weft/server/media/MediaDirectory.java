@@ -145,7 +145,7 @@ public record MediaDirectory(Path dataDirectory) {
         }
     }
 
-    List<MediaId> listUploadIds() throws IOException {
+    public List<MediaId> listUploadIds() throws IOException {
         return listUploads().stream()
                 .map(path -> String.valueOf(path.getFileName()))
                 .filter(MediaId.PATTERN.asMatchPredicate())

@@ -119,9 +119,7 @@ public final class Database implements AutoCloseable {
         }
         try {
             int version = readFormatVersion();
-            if (mode != Mode.SALVAGE) {
-                openValueLog(readOnly);
-            }
+            openValueLog(mode);
             String damage = describeLogDamage(confirmed, logDamaged && version > 0);
             if (damage == null && confirmed == null && requiresMarker(version, mode, hadIdentityFile)) {
                 damage = directory.resolve(CommitMarker.FILE_NAME) + " is damaged or missing, so the write-ahead log"
@@ -160,8 +158,8 @@ public final class Database implements AutoCloseable {
     }
 
     /**
-     * Opens an existing database without changing any file, even if its logs are damaged. Rows, texts and packs cannot be
-     * read, because they may be in the value log.
+     * Opens an existing database without changing any file, even if its logs are damaged. The read of a value that the
+     * value log has lost fails.
      */
     public static Database openForSalvage(Path directory) {
         return new Database(directory, Mode.SALVAGE);
@@ -419,7 +417,11 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private void openValueLog(boolean readOnly) {
+    private void openValueLog(Mode mode) throws IOException {
+        if (mode == Mode.SALVAGE) {
+            valueLog.openExistingFiles();
+            return;
+        }
         Map<Integer, Integer> lengthsByNumber = new HashMap<>();
         new OverlayStore(this).scanPrefix(Table.VALUE_FILES.createKey(), (key, value) -> {
             lengthsByNumber.put(Table.getKeyPart(key, 0), ByteReader.getInt(value, 0));
@@ -427,7 +429,7 @@ public final class Database implements AutoCloseable {
         });
         try {
             valueLog.openFiles(lengthsByNumber);
-            if (!readOnly) {
+            if (mode != Mode.VERIFY) {
                 valueLog.deleteUnrecordedFiles();
             }
         } catch (IOException e) {

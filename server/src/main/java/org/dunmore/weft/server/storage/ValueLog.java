@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.config.DurableFiles;
@@ -32,6 +34,7 @@ final class ValueLog implements AutoCloseable {
     static final int MIN_BATCH_BYTES = 128 << 10;
 
     static final int MIN_VALUE_BYTES = 4096;
+    private static final Pattern FILE_NAME = Pattern.compile("([1-9][0-9]{0,8})\\." + FILE_EXTENSION);
     private static final int TARGET_FILE_BYTES = 64 << 20;
     private static final int BUFFER_BYTES = 128 << 10;
 
@@ -59,6 +62,16 @@ final class ValueLog implements AutoCloseable {
                         getPath(entry.getKey()) + " has " + length + " bytes, expected " + entry.getValue());
             }
             activeNumber = Math.max(activeNumber, entry.getKey() + 1);
+        }
+    }
+
+    /** Opens the readable files in the directory, whatever their lengths, for {@link #readValue} only. */
+    void openExistingFiles() throws IOException {
+        for (Path path : DataDirectories.listEntries(directory)) {
+            Matcher matcher = FILE_NAME.matcher(String.valueOf(path.getFileName()));
+            if (matcher.matches() && Files.isReadable(path)) {
+                openFile(Integer.parseInt(matcher.group(1)));
+            }
         }
     }
 

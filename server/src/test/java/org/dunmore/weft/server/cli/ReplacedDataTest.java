@@ -2,7 +2,6 @@ package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,8 +22,10 @@ import org.dunmore.weft.server.storage.OverlayStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.rocksdb.RocksDB;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The end of a format 5 backup's run is known only within a margin, which a few writes do not exceed. */
@@ -39,8 +40,8 @@ class ReplacedDataTest {
     Path backup;
 
     @ParameterizedTest
-    @ValueSource(strings = {"registration", "deactivation", "password", "logout"})
-    void slightlyOlderDataUndoesNoChangeOfAFormat5Backup(String change) throws IOException {
+    @CsvSource({"registration, 0", "deactivation, 0", "password, 0", "logout, 0", "registration, 500"})
+    void slightlyOlderDataUndoesNoChangeOfAFormat5Backup(String change, int divergedWriteCount) throws Exception {
         List<ObjectNode> expected;
         try (Database database = new Database(live)) {
             database.applyWrites(store -> {
@@ -66,6 +67,12 @@ class ReplacedDataTest {
         }
         Files.copy(live.resolve("IDENTITY"), snapshot.resolve("IDENTITY"));
 
+        try (RocksDB rocks = RocksDB.open(snapshot.toString())) {
+            for (int index = 0; index < divergedWriteCount; index++) {
+                rocks.delete(Table.RUNS.createKey(0));
+            }
+        }
+
         try (Database restored = new Database(backup)) {
             String report = new ReplacedData(snapshot, restored, new MediaConfig(1, 1, 1, 1), createIdentity())
                     .copyLaterChanges();
@@ -76,7 +83,7 @@ class ReplacedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"reactivation", "password", "token"})
+    @ValueSource(strings = {"reactivation", "password", "token", "new token", "sweep"})
     void changeAfterAnUpgradeFollowsAFormat5Backup(String change) {
         KeyValueStore older = new MemoryStore();
         KeyValueStore upgraded = new MemoryStore();
@@ -94,10 +101,25 @@ class ReplacedDataTest {
                 accounts.put(account.put("user_id", "@nurse:north"), "@nurse:north");
             }
             case "password" -> accounts.put(account.put("user_id", "@alice:north"), "@alice:north");
+            case "new token" ->
+                new JsonTable(upgraded, Table.REGISTRATION_TOKENS)
+                        .put(JsonFields.createObject().put("token_format", 6).put("age_ms", 0), "new");
+            case "sweep" ->
+                new JsonTable(upgraded, Table.REGISTRATION_TOKENS)
+                        .put(JsonFields.createObject().put("age_ms", 60_000), "token");
             default -> new JsonTable(upgraded, Table.REGISTRATION_TOKENS).delete("token");
         }
 
         assertThat(Accounts.hasCurrentCredentials(upgraded, older)).isTrue();
+    }
+
+    @Test
+    void sweptTokenThatTheBackupLacksDoesNotCountAsLater() {
+        KeyValueStore upgraded = new MemoryStore();
+        new JsonTable(upgraded, Table.REGISTRATION_TOKENS)
+                .put(JsonFields.createObject().put("age_ms", 60_000), "token");
+
+        assertThat(Accounts.hasCurrentCredentials(upgraded, new MemoryStore())).isFalse();
     }
 
     @Test

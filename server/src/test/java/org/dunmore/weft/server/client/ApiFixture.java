@@ -61,7 +61,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     RoomRegistry rooms;
     ClientApi api;
 
-    private final ServerIdentity identity;
+    final ServerIdentity identity;
 
     ApiFixture(String serverName) {
         this.serverName = serverName;

@@ -14,6 +14,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.StrippedState;
@@ -362,7 +363,7 @@ class ReactivationTest {
         exchangeEvents();
 
         if (isReplacedDataReadable) {
-            ApiFixture.runOnLoop(() -> Accounts.keepCurrentMemberships(south.store, south.rooms::getRooms, backup));
+            copyDivergedChanges(backup);
         }
         startServer(backup);
         healAndSweep();
@@ -371,6 +372,87 @@ class ReactivationTest {
         deactivateNurse();
         exchangeEvents();
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void restoreKeepsTheJoinsOfAnActiveUserWhomTheBackupShowsAsDeactivated() {
+        String earlierRoomId = createPrivateRoomWithNurse();
+        String roomId = createRoom("public_chat");
+        MemoryStore olderBackup = createBackup();
+        restoreBackup(olderBackup);
+        deactivateNurse();
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        getNurse().joinRoom(roomId).assertOk();
+        exchangeEvents();
+
+        copyDivergedChanges(backup);
+        startServer(backup);
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.JOIN);
+        assertThat(getMembership(earlierRoomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreKeepsAReactivatedAccountOfDivergedData(boolean backupHasDeactivation) {
+        MemoryStore olderBackup = createBackup();
+        if (backupHasDeactivation) {
+            deactivateNurse();
+            reactivateNurse();
+        }
+        String earlierRoomId = createPrivateRoomWithNurse();
+        String earlierToken = nurseToken;
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        deactivateNurse();
+        reactivateNurse();
+        String roomId = createPrivateRoomWithNurse();
+
+        copyDivergedChanges(backup);
+        startServer(backup);
+        healAndSweep();
+
+        assertThat(south.new User(NURSE_ID, earlierToken).get("/account/whoami").status())
+                .isEqualTo(401);
+        nurseToken = south.logIn("nurse", PASSWORD).getString("access_token");
+        getNurse().sendText(roomId, "hello").assertOk();
+        assertThat(getMembership(earlierRoomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasedEarlierJoinGivesNoHistoryToTheNextHolder(boolean isErasedAfterReactivation) {
+        String roomId = createPrivateRoomWithNurse();
+        owner.put("/rooms/" + roomId + "/state/m.room.history_visibility", "{'history_visibility':'joined'}")
+                .assertOk();
+        owner.sendText(roomId, "secret").assertOk();
+        exchangeEvents();
+        Room room = south.getRoom(roomId);
+        int joinPosition =
+                room.getCurrentState().get(EventTypes.MEMBER, NURSE_ID).getPosition();
+        getNurse()
+                .put("/rooms/" + roomId + "/state/m.room.member/" + NURSE_ID, "{'membership':'join','displayname':'N'}")
+                .assertOk();
+        if (!isErasedAfterReactivation) {
+            ApiFixture.runOnLoop(() -> room.eraseContent(joinPosition, null));
+        }
+        deactivateNurse();
+        reactivateNurse();
+        if (isErasedAfterReactivation) {
+            ApiFixture.runOnLoop(() -> room.eraseContent(joinPosition, null));
+        }
+        getModerator().changeMembership(roomId, "invite", NURSE_ID).assertOk();
+        getNurse().joinRoom(roomId).assertOk();
+        getModerator().sendText(roomId, "welcome").assertOk();
+
+        assertThat(getNurse()
+                        .get("/rooms/" + roomId + "/messages?dir=b&limit=100")
+                        .assertOk()
+                        .toString())
+                .contains("welcome")
+                .doesNotContain("secret");
     }
 
     @Test
@@ -563,6 +645,16 @@ class ReactivationTest {
             Room room = south.getRoom(roomId);
             assertThat(room.getEvent(room.getLength() - 1).getTimestamp()).isLessThan(south.nowMillis);
         }
+    }
+
+    /** Applies to {@code backup} the steps of a restore over the running server's data, which does not continue it. */
+    private void copyDivergedChanges(MemoryStore backup) {
+        ApiFixture.runOnLoop(() -> {
+            Accounts.markDeactivationsUnconfirmed(backup);
+            Accounts.copyDeactivations(south.store, backup);
+            Accounts.keepCurrentMemberships(
+                    south.store, () -> south.rooms, backup, () -> new RoomRegistry(backup, south.identity, () -> 0));
+        });
     }
 
     /** A start runs a sweep at once. */

@@ -24,6 +24,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -89,43 +90,68 @@ public final class Accounts {
             }
             cacheDeactivations(account);
         });
-        // The logins of a backup outlast copyDeactivations.
+        // The restore of an earlier release kept the logins of the users whom it deactivated.
         listDeactivatedUserIds().forEach(userId -> devices.deleteAllDevices(userId, null));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
     }
 
-    /** Deactivates in the store of a stopped server, {@code target}, the users who are deactivated in {@code source}. */
+    /**
+     * Copies into {@code target}, the store of a stopped server, the accounts whose last deactivation in {@code source} it
+     * lacks, also reactivated ones, and deletes their logins.
+     */
     public static void copyDeactivations(KeyValueStore source, KeyValueStore target) {
         JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
+        Devices targetDevices = new Devices(target);
         new JsonTable(source, Table.ACCOUNTS).forEach(account -> {
             String userId = account.get("user_id").stringValue();
             Deactivations copied = Deactivations.readFrom(account);
             Deactivations known = Deactivations.readFrom(targetAccounts.find(userId));
-            if (copied != null && !copied.isActive() && (known == null || !known.followsDeactivation(copied))) {
+            if (copied != null
+                    && (known == null
+                            || !(copied.isActive()
+                                    ? known.ids().contains(copied.ids().getLast())
+                                    : known.followsDeactivation(copied)))) {
                 targetAccounts.put(
                         known == null ? account : copied.mergeEarlier(known).writeTo(account), userId);
+                targetDevices.deleteAllDevices(userId, null);
             }
         });
     }
 
     /**
-     * Keeps the memberships of the users who are active in both {@code source} and {@code target}, the store of a stopped
-     * server. Data that does not continue {@code target} may lack a deactivation, so its joins cannot list that ID.
+     * Keeps in {@code target}, the store of a stopped server, the memberships of the users who are active in {@code source}.
+     * Data that does not continue {@code target} may lack a deactivation, so its joins cannot list that ID. A join that
+     * {@code target} itself holds is not such a join.
      */
     public static void keepCurrentMemberships(
-            KeyValueStore source, Supplier<List<Room>> sourceRooms, KeyValueStore target) {
+            KeyValueStore source,
+            Supplier<RoomRegistry> sourceRooms,
+            KeyValueStore target,
+            Supplier<RoomRegistry> targetRooms) {
+        JsonTable sourceAccounts = new JsonTable(source, Table.ACCOUNTS);
         JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
-        List<Room> rooms = null;
+        RoomRegistry rooms = null;
+        RoomRegistry restoredRooms = null;
         for (ObjectNode account : targetAccounts.list()) {
             String userId = account.get("user_id").stringValue();
             Deactivations known = Deactivations.readFrom(account);
-            ObjectNode other = new JsonTable(source, Table.ACCOUNTS).find(userId);
-            if (known != null && known.isActive() && other != null && !other.has(Deactivations.DEACTIVATED)) {
-                rooms = rooms == null ? sourceRooms.get() : rooms;
-                Deactivations copied = Deactivations.readFrom(other);
-                List<EventId> eventIds = rooms.stream()
-                        .flatMap(room -> listEventsToKeep(room, userId, copied, known).stream())
-                        .toList();
+            ObjectNode other = sourceAccounts.find(userId);
+            if (known == null || other == null || other.has(Deactivations.DEACTIVATED)) {
+                continue;
+            }
+            rooms = rooms == null ? sourceRooms.get() : rooms;
+            Deactivations copied = Deactivations.readFrom(other);
+            List<EventId> eventIds = new ArrayList<>();
+            for (Room room : rooms.getRooms()) {
+                for (EventId eventId : listEventsToKeep(room, userId, copied, known)) {
+                    restoredRooms = restoredRooms == null ? targetRooms.get() : restoredRooms;
+                    Room restoredRoom = restoredRooms.findRoom(room.getId());
+                    if (restoredRoom == null || restoredRoom.findPosition(eventId) < 0) {
+                        eventIds.add(eventId);
+                    }
+                }
+            }
+            if (!eventIds.isEmpty()) {
                 targetAccounts.put(known.appendKeptEvents(eventIds).writeTo(account), userId);
             }
         }
@@ -182,6 +208,21 @@ public final class Accounts {
         new Counter(target, Devices.COUNTER_NAME).raiseValue(new Counter(source, Devices.COUNTER_NAME).getValue());
     }
 
+    /** Returns whether {@code source} has each account of {@code target}, and has counted at least as many logins. */
+    public static boolean includesAccountsAndLogins(KeyValueStore source, KeyValueStore target) {
+        JsonTable sourceAccounts = new JsonTable(source, Table.ACCOUNTS);
+        return countAddedLogins(source, target) >= 0
+                && new JsonTable(target, Table.ACCOUNTS)
+                        .list().stream()
+                                .allMatch(account -> sourceAccounts.contains(
+                                        account.get("user_id").stringValue()));
+    }
+
+    private static long countAddedLogins(KeyValueStore source, KeyValueStore target) {
+        return new Counter(source, Devices.COUNTER_NAME).getValue()
+                - new Counter(target, Devices.COUNTER_NAME).getValue();
+    }
+
     /**
      * Returns whether the accounts and logins in {@code source} show that it is no older than {@code target}, a store of the
      * same run. No account is ever deleted, and only a login, which raises the device counter, adds an access token.
@@ -199,8 +240,7 @@ public final class Accounts {
                     || Deactivations.hasIds(other)
                     || Objects.equals(account.get("argon2id"), other.get("argon2id"));
         }
-        long addedLoginCount = new Counter(source, Devices.COUNTER_NAME).getValue()
-                - new Counter(target, Devices.COUNTER_NAME).getValue();
+        long addedLoginCount = countAddedLogins(source, target);
         if (addedLoginCount != 0) {
             return addedLoginCount > 0;
         }
@@ -212,8 +252,8 @@ public final class Accounts {
         // A registration token that only target has counts as deleted, because a revived one would grant access.
         return sourceAccounts.list().size() > targetAccounts.size()
                 || (hasCurrentPasswords
-                        && Set.copyOf(new JsonTable(target, Table.REGISTRATION_TOKENS).list())
-                                .containsAll(new JsonTable(source, Table.REGISTRATION_TOKENS).list()));
+                        && RegistrationTokens.readLegacyTokens(target)
+                                .containsAll(RegistrationTokens.readLegacyTokens(source)));
     }
 
     /** Creates an account for the operator, even one that stored history names, and returns the user ID. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.Counter;
@@ -34,9 +35,13 @@ public final class Devices {
     private final Map<String, Session> sessionsByTokenHash = new LruMap<>(MAX_CACHED_SESSIONS);
 
     public Devices(ServerContext context) {
-        devices = new JsonTable(context.store(), Table.DEVICES);
-        tokens = new JsonTable(context.store(), Table.ACCESS_TOKENS);
-        deviceNumbers = new Counter(context.store(), COUNTER_NAME);
+        this(context.store());
+    }
+
+    Devices(KeyValueStore store) {
+        devices = new JsonTable(store, Table.DEVICES);
+        tokens = new JsonTable(store, Table.ACCESS_TOKENS);
+        deviceNumbers = new Counter(store, COUNTER_NAME);
     }
 
     /** Returns the session of the request's access token, or throws {@link MatrixException}. */

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -25,6 +28,9 @@ public final class RegistrationTokens {
     /** A token's age is unknown, and it is refused, while the clock is further than this before its creation. */
     private static final long MAX_CLOCK_STEP_MILLIS = 300_000;
 
+    /** Marks a token that data format 6 or later has created, so one that is newer than any format 5 backup. */
+    private static final String TOKEN_FORMAT = "token_format";
+
     private final ServerContext context;
     private final JsonTable tokens;
     private long lastSweepMillis;
@@ -38,6 +44,15 @@ public final class RegistrationTokens {
                         this::sweepTokens, SWEEP_PERIOD_MILLIS, SWEEP_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
+    /** Returns the tokens in {@code store} that data format 5 or earlier created, without the field that a sweep adds. */
+    static Set<ObjectNode> readLegacyTokens(KeyValueStore store) {
+        return new JsonTable(store, Table.REGISTRATION_TOKENS)
+                .list().stream()
+                        .filter(entry -> !entry.has(TOKEN_FORMAT))
+                        .map(entry -> entry.without("age_ms"))
+                        .collect(Collectors.toSet());
+    }
+
     public String createToken(int useCount, long lifetimeMillis) {
         if (useCount <= 0 || lifetimeMillis <= 0) {
             throw MatrixException.createInvalidParameterError(
@@ -47,6 +62,7 @@ public final class RegistrationTokens {
         String token = Secrets.createToken(TOKEN_BYTES);
         tokens.put(
                 JsonFields.createObject()
+                        .put(TOKEN_FORMAT, 6)
                         .put("remaining_uses", useCount)
                         .put("created_ts", context.time().getWallMillis())
                         .put("age_ms", lastSweepMillis - context.time().getMonotonicMillis())

@@ -146,6 +146,24 @@ final class DeactivatedMembers {
     }
 
     private boolean isEnded(Room room, StateEvent member) {
+        return isEndedByAccount(room, member)
+                || (Memberships.isPresent(member.getMembership())
+                        && room.getEvent(member.getPosition()).getErasure() != null
+                        && precedesEndedEvent(room, member));
+    }
+
+    /** An erased event lists no deactivation, but the events that replaced it may show its order. */
+    private boolean precedesEndedEvent(Room room, StateEvent member) {
+        boolean hasEndedEvent = false;
+        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, member.getStateKey());
+        while (event != null && event.getPosition() > member.getPosition()) {
+            hasEndedEvent = hasEndedEvent || isEndedByAccount(room, event);
+            event = event.getReplacedEvent();
+        }
+        return hasEndedEvent && event != null && event.getPosition() == member.getPosition();
+    }
+
+    private boolean isEndedByAccount(Room room, StateEvent member) {
         return Memberships.isPresent(member.getMembership())
                 && accounts.isMembershipEnded(
                         member.getStateKey(),

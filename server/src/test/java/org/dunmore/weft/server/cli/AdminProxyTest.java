@@ -1,0 +1,75 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Runs commands through a proxy of the admin API, which changes a response or acts just before it. */
+class AdminProxyTest extends FederationFixture {
+    @Test
+    void doctorReadsTheStatusOfDataFormat3() throws Exception {
+        ObjectNode status = (ObjectNode) federation.createAdminClient("north").get("/status");
+        status.remove(List.of("wire_format", "other_wire_formats", "recovery"));
+
+        assertThat(runThroughProxy(() -> status, "doctor")).contains("peers");
+    }
+
+    @Test
+    void backupDoesNotReportAFileThatIsErasedAfterItsCheckpoint() throws Exception {
+        JsonClient admin = federation.createAdminClient("north");
+        ServerConfig config = ServerConfig.load(federation.getConfigFile("north"));
+        JsonClient.forAddress(config.client().listen(), "/_matrix/media/v3", alice.token())
+                .postBytes("/upload", new byte[100]);
+        Path file = DataDirectories.listEntries(config.dataDirectory().resolve("media/uploads"))
+                .getFirst();
+        Callable<JsonNode> handler = () -> {
+            JsonNode checkpoint = admin.post("/checkpoints", Map.of());
+            Files.delete(file);
+            return checkpoint;
+        };
+
+        assertThat(runThroughProxy(handler, "backup", directory.resolve("first")))
+                .contains("Saved")
+                .doesNotContain("Warning");
+        assertThat(runOn("north", "backup", directory.resolve("second"))).contains("1 uploaded files are missing");
+    }
+
+    private String runThroughProxy(Callable<JsonNode> handler, Object... arguments) throws IOException {
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                byte[] body = Json.MAPPER.writeValueAsBytes(handler.call());
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            } catch (Exception e) {
+                throw new IOException(e);
+            }
+        });
+        String adminAddress = HostAndPort.format(
+                ServerConfig.load(federation.getConfigFile("north")).admin().listen());
+        String proxyAddress = HostAndPort.format(proxy.getAddress());
+        federation.editConfig("north", adminAddress, proxyAddress);
+        proxy.start();
+        try {
+            return runOn("north", arguments);
+        } finally {
+            proxy.stop(0);
+            federation.editConfig("north", proxyAddress, adminAddress);
+        }
+    }
+}
