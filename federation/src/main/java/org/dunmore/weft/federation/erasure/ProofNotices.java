@@ -1,23 +1,30 @@
 package org.dunmore.weft.federation.erasure;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.MembershipChanges;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
@@ -34,7 +41,10 @@ final class ProofNotices {
     /** The key ends with the position of an erasure event. */
     private static final int EVENT_ROW = 0;
 
-    /** The key ends with a recipient's name. The value is the position below which it needs no further notice. */
+    /**
+     * The key ends with a recipient's name. The value is the position below which it needs no further notice, and the
+     * position of its newest membership change at that time. A newer change invalidates the row.
+     */
     private static final int CURSOR_ROW = 1;
 
     /** As {@link #CURSOR_ROW}, for this server's own erasure events only. */
@@ -53,6 +63,9 @@ final class ProofNotices {
 
     private static final int MAX_EVENTS_PER_SLICE = 32;
 
+    private static final long MIN_RETRY_MILLIS = 2000;
+    private static final long MAX_RETRY_MILLIS = 300_000;
+
     private record Recipient(Room room, String serverName) {}
 
     private final NodeContext context;
@@ -67,6 +80,7 @@ final class ProofNotices {
 
     private final Set<Room> changedRooms = new LinkedHashSet<>();
     private final Map<Recipient, NoticeSender> senders = new HashMap<>();
+    private final Map<Room, MembershipChanges> membershipChanges = new HashMap<>();
 
     ProofNotices(
             NodeContext context,
@@ -131,12 +145,16 @@ final class ProofNotices {
      */
     int readNotices(Room room, String serverName, int startPosition, Consumer<ErasureReceipt> consumer) {
         List<Integer> positions = listEventPositions(room, startPosition, MAX_EVENTS_PER_SLICE);
-        int removalPosition = positions.isEmpty() ? -1 : findRemovalPosition(new Recipient(room, serverName));
-        if (removalPosition < 0) {
+        Recipient recipient = new Recipient(room, serverName);
+        if (positions.isEmpty() || !isDeparted(recipient)) {
             return 0;
         }
-        positions.forEach(position ->
-                listNotices(room, room.getEvent(position), removalPosition).forEach(consumer));
+        MembershipChanges.Summary changes = summarizeChanges(room, serverName);
+        if (changes.lastEvents().isEmpty()) {
+            return 0;
+        }
+        positions.forEach(
+                position -> listNotices(room, room.getEvent(position), changes).forEach(consumer));
         return positions.getLast() + 1;
     }
 
@@ -179,20 +197,15 @@ final class ProofNotices {
     }
 
     private int readUnindexedLength(Room room) {
-        return readPosition(createKey(room, UNINDEXED_ROW, 0));
-    }
-
-    private void storeUnindexedLength(Room room, int length) {
-        storePosition(createKey(room, UNINDEXED_ROW, 0), length);
-    }
-
-    private int readPosition(byte[] key) {
-        byte[] value = context.store().get(key);
+        byte[] value = context.store().get(createKey(room, UNINDEXED_ROW, 0));
         return value == null ? 0 : ByteReader.getInt(value, 0);
     }
 
-    private void storePosition(byte[] key, int position) {
-        context.store().put(key, new ByteWriter().writeInt(position).toByteArray());
+    private void storeUnindexedLength(Room room, int length) {
+        context.store()
+                .put(
+                        createKey(room, UNINDEXED_ROW, 0),
+                        new ByteWriter().writeInt(length).toByteArray());
     }
 
     private void scheduleUpdate(Room room) {
@@ -205,7 +218,7 @@ final class ProofNotices {
             updatedFrontiers.put(room, room.getCurrentFrontier());
             room.getChains().getOrigins().stream()
                     .map(origin -> new Recipient(room, origin.getCertificate().name()))
-                    .filter(recipient -> isDeparted(recipient) && !senders.containsKey(recipient))
+                    .filter(this::isDeparted)
                     .forEach(recipient -> jobs.addJob(senders.computeIfAbsent(recipient, NoticeSender::new)));
         }
         changedRooms.clear();
@@ -217,30 +230,35 @@ final class ProofNotices {
                 && !recipient.room.getServers().isJoined(recipient.serverName);
     }
 
-    /** Returns the position of the recipient's last removal, or of its last event after a dropped join, or -1. */
-    private int findRemovalPosition(Recipient recipient) {
-        RoomServers servers = recipient.room.getServers();
-        return isDeparted(recipient)
-                ? servers.streamRemovalPositions(recipient.serverName)
-                        .max()
-                        .orElseGet(() -> servers.findLastPositionOfDroppedServer(recipient.serverName))
-                : -1;
+    private MembershipChanges.Summary summarizeChanges(Room room, String serverName) {
+        return membershipChanges.computeIfAbsent(room, MembershipChanges::new).summarizeChanges(serverName);
     }
 
-    /** The recipient may read the past of {@code removalPosition}, and may not learn the ID of an event that follows it. */
-    private List<ErasureReceipt> listNotices(Room room, StoredEvent erasureEvent, int removalPosition) {
+    /** The recipient may read the past of its last change, so it needs no notice of an erasure event in there. */
+    private List<ErasureReceipt> listNotices(Room room, StoredEvent erasureEvent, MembershipChanges.Summary changes) {
         RoomView view = views.apply(room);
-        if (view.isInPast(erasureEvent, removalPosition)) {
+        if (changes.lastEvents().stream().allMatch(change -> view.isInPast(erasureEvent, change.getPosition()))) {
             return List.of();
         }
-        StoredEvent removal = room.getEvent(removalPosition);
         return ErasureEvents.readProofs(erasureEvent.getBody()).stream()
                 .filter(entry -> {
                     int position = room.findPosition(entry.targetId());
-                    return position >= 0 && (position == removalPosition || !view.isInPast(removal, position));
+                    return position >= 0 && mayHoldEvent(room, room.getEvent(position), changes);
                 })
                 .map(entry -> new ErasureReceipt(room.getId(), entry.targetId(), false, entry.proof()))
                 .toList();
+    }
+
+    /** The recipient may not learn the ID of any other event. */
+    private boolean mayHoldEvent(Room room, StoredEvent target, MembershipChanges.Summary changes) {
+        RoomView view = views.apply(room);
+        return changes.lastEvents().stream()
+                        .mapToInt(StateEvent::getPosition)
+                        .anyMatch(position -> position == target.getPosition()
+                                || !view.isInPast(room.getEvent(position), target.getPosition()))
+                || changes.joinedUserIds().stream()
+                        .anyMatch(userId ->
+                                room.getState(target.getFrontierBefore()).getMembership(userId) == Membership.JOIN);
     }
 
     private List<Integer> listEventPositions(Room room, int startPosition, int maxCount) {
@@ -268,16 +286,25 @@ final class ProofNotices {
                 .toByteArray();
     }
 
-    /** Sends one recipient the proofs of one erasure event at a time. */
+    /** Sends one recipient the proofs of one erasure event at a time. An unsettled answer delays no other event's. */
     private final class NoticeSender implements BackgroundJobs.Job {
         private final Recipient recipient;
         private final Room room;
+        private final Alarm retryAlarm = new Alarm(context.scheduler(), this::resumeSending);
+        private final Backoff retryBackoff = new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+
+        /** The erasure events below {@link #nextPosition} for which a notice got an unsettled answer. */
+        private final NavigableSet<Integer> unsettledPositions = new TreeSet<>();
+
         private int unansweredCount;
 
-        /** The cursor that is stored once all notices are answered. Its key is empty if there is none. */
+        /** The key of the cursor to which the positions belong. It is empty if the cursor must be read again. */
         private byte[] cursorKey = {};
 
-        private int nextCursor;
+        private int changePosition;
+        private int storedPosition;
+        private int nextPosition;
+        private int repeatedPosition = -1;
 
         NoticeSender(Recipient recipient) {
             this.recipient = recipient;
@@ -286,33 +313,88 @@ final class ProofNotices {
 
         @Override
         public boolean runSlice() {
-            if (cursorKey.length > 0) {
-                storePosition(cursorKey, nextCursor);
+            if (unansweredCount > 0) {
+                return false;
             }
-            boolean isTopLevel = topLevelServers.includesServer(room, context.getServerName());
-            cursorKey = createCursorKey(recipient, isTopLevel ? CURSOR_ROW : OWN_CURSOR_ROW);
-            List<Integer> positions = listEventPositions(room, readPosition(cursorKey), MAX_EVENTS_PER_SLICE);
+            MembershipChanges.Summary changes = summarizeChanges(room, recipient.serverName);
             // A cursor would pass the erasure events that are not yet indexed.
-            int removalPosition =
-                    positions.isEmpty() || readUnindexedLength(room) > 0 ? -1 : findRemovalPosition(recipient);
-            if (removalPosition < 0) {
+            if (!isDeparted(recipient) || changes.lastEvents().isEmpty() || readUnindexedLength(room) > 0) {
                 senders.remove(recipient);
                 return false;
             }
+            boolean isTopLevel = topLevelServers.includesServer(room, context.getServerName());
+            updateCursor(
+                    createCursorKey(recipient, isTopLevel ? CURSOR_ROW : OWN_CURSOR_ROW),
+                    changes.lastEvents().getFirst().getPosition());
+            List<Integer> positions = listEventPositions(room, nextPosition, MAX_EVENTS_PER_SLICE);
+            if (positions.isEmpty()) {
+                return repeatUnsettledNotices(changes);
+            }
             for (int position : positions) {
-                nextCursor = position + 1;
-                StoredEvent event = room.getEvent(position);
-                if (isTopLevel || isWrittenBy(event, context.getServerName())) {
-                    for (ErasureReceipt notice : listNotices(room, event, removalPosition)) {
-                        unansweredCount++;
-                        outbox.addDelivery(new NoticeDelivery(notice), Delivery.Priority.BACKGROUND);
-                    }
+                nextPosition = position + 1;
+                if (isTopLevel || isWrittenBy(room.getEvent(position), context.getServerName())) {
+                    sendNotices(position, changes);
                 }
                 if (unansweredCount > 0) {
-                    break;
+                    return false;
                 }
             }
+            return true;
+        }
+
+        /** Stores the progress, or reads the cursor again if {@code key} or {@code newChangePosition} differs. */
+        private void updateCursor(byte[] key, int newChangePosition) {
+            if (!Arrays.equals(key, cursorKey) || newChangePosition != changePosition) {
+                cursorKey = key;
+                changePosition = newChangePosition;
+                byte[] value = context.store().get(key);
+                storedPosition = value != null && ByteReader.getInt(value, Integer.BYTES) == changePosition
+                        ? ByteReader.getInt(value, 0)
+                        : 0;
+                nextPosition = storedPosition;
+                unsettledPositions.clear();
+            }
+            int settledPosition = unsettledPositions.isEmpty() ? nextPosition : unsettledPositions.getFirst();
+            if (settledPosition != storedPosition) {
+                storedPosition = settledPosition;
+                context.store()
+                        .put(
+                                key,
+                                new ByteWriter()
+                                        .writeInt(storedPosition)
+                                        .writeInt(changePosition)
+                                        .toByteArray());
+            }
+        }
+
+        /** Repeats the unsettled erasure events in turn, and returns whether the next slice is due at once. */
+        private boolean repeatUnsettledNotices(MembershipChanges.Summary changes) {
+            if (unsettledPositions.isEmpty()) {
+                senders.remove(recipient);
+                return false;
+            }
+            if (context.scheduler().getNow() < retryBackoff.getEndMillis()) {
+                retryAlarm.wakeAt(retryBackoff.getEndMillis());
+                return false;
+            }
+            repeatedPosition = Objects.requireNonNullElse(
+                    unsettledPositions.higher(repeatedPosition), unsettledPositions.getFirst());
+            unsettledPositions.remove(repeatedPosition);
+            sendNotices(repeatedPosition, changes);
             return unansweredCount == 0;
+        }
+
+        private void sendNotices(int position, MembershipChanges.Summary changes) {
+            for (ErasureReceipt notice : listNotices(room, room.getEvent(position), changes)) {
+                unansweredCount++;
+                outbox.addDelivery(new NoticeDelivery(position, notice), Delivery.Priority.BACKGROUND);
+            }
+        }
+
+        private void resumeSending() {
+            if (equals(senders.get(recipient))) {
+                jobs.addJob(this);
+            }
         }
 
         private boolean isWrittenBy(StoredEvent event, String serverName) {
@@ -320,10 +402,12 @@ final class ProofNotices {
         }
 
         private final class NoticeDelivery extends Delivery {
+            private final int erasurePosition;
             private final ErasureReceipt notice;
 
-            NoticeDelivery(ErasureReceipt notice) {
+            NoticeDelivery(int erasurePosition, ErasureReceipt notice) {
                 super(Kind.ERASURE_NOTICE, recipient.serverName, notice.eventId());
+                this.erasurePosition = erasurePosition;
                 this.notice = notice;
             }
 
@@ -335,13 +419,22 @@ final class ProofNotices {
                 }
             }
 
+            /** An unsettled answer ends the delivery too, because all rooms share the recipient's window. */
             @Override
             protected boolean handleAnswer(Answer answer) {
-                boolean isSettled = answer instanceof ErasureReceipt receipt && receipt.settled();
-                if (isSettled && --unansweredCount == 0) {
-                    jobs.addJob(NoticeSender.this);
+                if (!(answer instanceof ErasureReceipt receipt)) {
+                    return false;
                 }
-                return isSettled;
+                long now = context.scheduler().getNow();
+                if (!receipt.settled()
+                        && unsettledPositions.add(erasurePosition)
+                        && now >= retryBackoff.getEndMillis()) {
+                    retryBackoff.recordFailure(now);
+                }
+                if (--unansweredCount == 0) {
+                    resumeSending();
+                }
+                return true;
             }
         }
     }

@@ -54,14 +54,15 @@ final class ProofRequests {
     }
 
     /**
-     * Asks the origin of {@code target} for a proof, if it has left and this server is at the top level or wrote
-     * {@code redaction}. In the latter case the origin only returns a proof that it has signed by itself.
+     * Asks the origin of {@code target} for a proof, if it has left and this server is at the top level, was there at the
+     * origin's removal, or wrote {@code redaction}. In the last case the origin only returns a proof that it has signed by itself.
      */
     void requestProof(Room room, StoredEvent redaction, StoredEvent target) {
         ServerCertificate origin = room.getOrigin(target).getCertificate();
         if (room.getServers().isJoined(origin.name())
                 || !(topLevelServers.includesServer(room, context.getServerName())
-                        || Identifiers.isUserOfServer(redaction.getSender(), context.getServerName()))) {
+                        || Identifiers.isUserOfServer(redaction.getSender(), context.getServerName())
+                        || topLevelServers.includedServerAtRemoval(room, context.getServerName(), origin.name()))) {
             return;
         }
         Map<EventId, RequestDelivery> deliveries =

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.ErasureProof;
@@ -58,19 +59,26 @@ final class ProofSigner {
 
     /** The requester never asks again once it has the proof, so the answer waits until the erasure is durable. */
     void handleRequest(Connection connection, ErasureRequest request) {
+        String requesterName = connection.getPeer().getName();
         ErasureReceipt receipt =
-                answerRequest(connection.getPeer().getName(), request, room -> confirmTips(room, connection));
+                answerRequest(requesterName, request, room -> confirmTips(room, connection), Set.of(requesterName));
         context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
     }
 
     /** {@code isRequesterInformed} tests whether the requester held the room's power events when it made {@code request}. */
     ErasureReceipt answerRequest(String requesterName, ErasureRequest request, Predicate<Room> isRequesterInformed) {
+        // A bundle's request can be older than the heads of its writer that this server lacks.
+        return answerRequest(requesterName, request, isRequesterInformed, Set.of());
+    }
+
+    private ErasureReceipt answerRequest(
+            String requesterName, ErasureRequest request, Predicate<Room> isRequesterInformed, Set<String> judgeNames) {
         Room room = context.rooms().findRoom(request.roomId());
         int position = room == null ? -1 : room.findPosition(request.eventId());
         if (room == null || position < 0) {
             return new ErasureReceipt(request.roomId(), request.eventId(), false, null);
         }
-        boolean settled = settleRequest(requesterName, room, room.getEvent(position), isRequesterInformed);
+        boolean settled = settleRequest(requesterName, room, room.getEvent(position), isRequesterInformed, judgeNames);
         StoredEvent target = room.getEvent(position);
         return new ErasureReceipt(
                 request.roomId(), request.eventId(), settled, maySign(room, target) ? target.getErasureProof() : null);
@@ -96,12 +104,16 @@ final class ProofSigner {
 
     /** Erases {@code target} if that is permitted now, and returns whether the answer is final. */
     private boolean settleRequest(
-            String requesterName, Room room, StoredEvent target, Predicate<Room> isRequesterInformed) {
+            String requesterName,
+            Room room,
+            StoredEvent target,
+            Predicate<Room> isRequesterInformed,
+            Set<String> judgeNames) {
         if (!maySign(room, target) || target.getErasureProof() != null) {
             return true;
         }
         // A member receives the redaction, or its own removal. Missing events may include a demotion.
-        if (room.getServers().isJoined(context.getServerName()) || !gate.isComplete(room)) {
+        if (room.getServers().isJoined(context.getServerName()) || !gate.isComplete(room, judgeNames)) {
             return false;
         }
         if (!topLevelServers.includesServer(room, requesterName)) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.Identifiers;
@@ -14,17 +15,37 @@ import org.dunmore.weft.core.state.RoomState;
 
 /** The servers of a room's joined users with the highest power level, if that level permits redactions. */
 final class TopLevelServers {
-    private record CachedNames(int frontier, Set<String> serverNames) {}
+    private record CachedNames(int frontier, Set<String> serverNames, Map<String, Set<String>> namesByDepartedServer) {}
 
     private final Map<Room, CachedNames> cache = new HashMap<>();
 
     boolean includesServer(Room room, String serverName) {
+        return getNames(room).serverNames.contains(serverName);
+    }
+
+    /** Returns whether {@code serverName} was at the top level at a removal of {@code departedName}, which knows no later state. */
+    boolean includedServerAtRemoval(Room room, String serverName, String departedName) {
+        return getNames(room)
+                .namesByDepartedServer
+                .computeIfAbsent(
+                        departedName,
+                        _ -> room.getServers()
+                                .streamRemovalPositions(departedName)
+                                .mapToObj(position ->
+                                        room.getState(room.getEvent(position).getFrontierAfter()))
+                                .flatMap(state -> findServerNames(state).stream())
+                                .collect(Collectors.toSet()))
+                .contains(serverName);
+    }
+
+    private CachedNames getNames(Room room) {
         CachedNames cached = cache.get(room);
         if (cached == null || cached.frontier != room.getCurrentFrontier()) {
-            cached = new CachedNames(room.getCurrentFrontier(), findServerNames(room.getCurrentState()));
+            cached = new CachedNames(
+                    room.getCurrentFrontier(), findServerNames(room.getCurrentState()), new HashMap<>());
             cache.put(room, cached);
         }
-        return cached.serverNames.contains(serverName);
+        return cached;
     }
 
     private static Set<String> findServerNames(RoomState state) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -108,8 +109,15 @@ public final class IncompleteTransfers {
 
     /** Returns whether a server has claimed events of {@code room} that have not arrived, and dials such servers. */
     public boolean hasMissingEvents(Room room) {
+        return hasMissingEvents(room, Set.of());
+    }
+
+    /** As {@link #hasMissingEvents(Room)}, without the events that one of {@code ignoredNames} refuses to send. */
+    public boolean hasMissingEvents(Room room, Set<String> ignoredNames) {
         updateRoom(room, true);
-        List<Peer> sources = getTransfers(room).keySet().stream()
+        List<Peer> sources = getTransfers(room).values().stream()
+                .filter(transfer -> !(transfer.isRefused && ignoredNames.contains(transfer.sourceName)))
+                .map(transfer -> transfer.sourceName)
                 .filter(sourceName -> !isRemoved(room, sourceName))
                 .map(peers.getDirectory()::getPeer)
                 .toList();
