@@ -19,12 +19,16 @@ Recorded at d310361: in `unequal-links` on real servers, the p99 in the first 5 
 |---|---|---|
 | `LateDeliveryTest`, connections of 150 s; of 30 s | 3.7 to 4.8 s; 5.5 to 5.7 s | 2.1 to 2.5 s; under 2.9 s |
 | 35 honest generated networks of up to 60 servers among seeds 101 to 200, not tuned on, with 10 s of idling: median p99; over 3 s | 2.7 s; 16 | 1.6 s; 2 |
-| `unequal-links` up to its cut, real servers, a host that was 70% busy: p99 of the first 5 s; of 15 s | 5.3 and 5.4 s; 4.0 and 4.5 s | 3.1 s; 2.1 s |
+| `unequal-links` up to its cut, real servers, a host that was 58 to 88% busy: p99 of the first 5 s, all sides | 5.3 and 5.4 s | 2.6, 3.0, 3.4, 3.9 and 5.8 s |
 
 ## Still open
 
-- Eight of those 35 networks miss the bound on one side: 108, 109, 127, 129, 139, 141, 163 and 164. The real run had 2.6% late deliveries on the side of three sites.
+- Eight of those 35 networks miss the bound on one side: 108, 109, 127, 129, 139, 141, 163 and 164. Among 38 further honest networks with load, seeds 71006, 71012, 71015, 71042, 71077 and 71094 do.
+  Every real run misses it on the side of three sites, where 1.5 to 13% of the first 5 s are late. The other side has no late delivery.
   A busy connection is late after 1 s and a round trip, the new edge takes 1.5 round trips, and each further hop and lost packet adds to that.
+- A busy room's catch-up, after a lost packet or its own failover, counts as a gap. The server is then healing for 12 s, and replaces no parent at another site in any room
+  (`LateDeliveryTest.gapInAnotherRoomDoesNotDelayTheReplacementOfAParent`). Logs of two real runs show that on many servers. Not tried: permitting the replacement while no peer has recovered and the parent's link shows no congestion.
+  That needs a sweep of thin links, where the rule keeps rooms from changing parents behind a gap's queue.
 - If the cut divides both sites, about half of the rankings take 3 to 7 s (`LateDeliveryTest.sideDeliversWithinTwoSecondsOfACutInEveryRoom`). The first candidate at the other site is dead, or has no connection.
   Removing that needs standby subscriptions across the link, at a cost in every room.
 

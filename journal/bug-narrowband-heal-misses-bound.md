@@ -6,3 +6,6 @@
 The gap's connection times out in that queue, and its packs cross again.
 
 **Not built.** The gap alone takes 80 s, and the handshakes and subscriptions about 40 s. Meeting the bound needs small rooms and lazy links to wait for a measured rate of the link, which no server has before the gap.
+
+A later trace of seed 6, which had not ended after 300 s, showed two more causes. Packs come 20 to 60 s apart, so the fetching server kept trials of two further sources beside its parent.
+And a server counts as healing for only 12 s after a pack, so room digests resume. Seeds 1 to 8 took 152 s to over 300 s.

@@ -88,6 +88,24 @@ class LateDeliveryTest {
         assertThat(fixture.exchangeMessages(roomId, 1, 2)).isLessThan(2600);
     }
 
+    @Test
+    @ExpectedToFail("for 12 s after a gap in any room, a server keeps its silent parents at other sites")
+    void gapInAnotherRoomDoesNotDelayTheReplacementOfAParent() {
+        TreeFixture fixture = new TreeFixture("abc")
+                .addLink("ab", 10_000_000, 40)
+                .addLink("ac", 10_000_000, 40)
+                .addLink("bc", 10_000_000, 600)
+                .startServers();
+        RoomId busyRoomId = fixture.createRankedRoom(0, 1, 2);
+        RoomId roomId = fixture.createRankedRoom(0, 1, 2);
+        fixture.simulation.awaitResult(fixture.simulation.getUser(0).sendMessages(busyRoomId, 3000, 100));
+        fixture.simulation.runFor(5000);
+
+        fixture.cutSites("a", "bc");
+
+        assertThat(fixture.exchangeMessages(roomId, 1, 2)).isLessThan(2600);
+    }
+
     /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
     @Test
     @ExpectedToFail("each new server takes its own copy of the directory, and connections time out behind those")
