@@ -21,6 +21,7 @@ public interface Protocol {
     /** The optional features that this version names to its peers. */
     List<String> FEATURES = List.of(
             MediaMessage.FEATURE,
+            MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,

@@ -34,17 +34,20 @@ final class MediaFetcher {
     private record Fetch(SourceSearch search, Map<String, Demand> demandsByRequester, Set<Waiter> waiters) {}
 
     private final MediaContext context;
+    private final PathSearches pathSearches;
     private final Map<Citation, Fetch> fetches = new LinkedHashMap<>();
     private final Alarm checkAlarm;
 
-    MediaFetcher(MediaContext context) {
+    MediaFetcher(MediaContext context, PathSearches pathSearches) {
+        this.pathSearches = pathSearches;
         this.context = context;
         checkAlarm = new Alarm(context.node().scheduler(), this::checkFetches);
     }
 
     /**
      * Completes with true when the file is stored, or with false after {@code timeoutMillis}. Fails with {@link
-     * RemoteFailureException} or {@link MediaTooLargeException} if it will not come.
+     * RemoteFailureException} or {@link MediaTooLargeException} if it will not come, or with the error of {@link
+     * MediaFiles} if this server cannot store it now.
      *
      * @param requester a user ID or a server name
      * @param hopLimit that of this server's requests
@@ -60,6 +63,9 @@ final class MediaFetcher {
                 requester,
                 new Demand(
                         hopLimit, now + (Identifiers.isUserId(requester) ? USER_DEMAND_MILLIS : PEER_DEMAND_MILLIS)));
+        if (Identifiers.isUserId(requester)) {
+            fetch.search.resetPathBackoff();
+        }
         Waiter waiter = new Waiter(new CompletableFuture<>());
         Set<Waiter> waiters = fetch.waiters;
         waiters.add(waiter);
@@ -68,6 +74,12 @@ final class MediaFetcher {
             waiter.stored.complete(false);
         });
         return waiter.stored;
+    }
+
+    /** Returns the {@link SourceSearch#getProgress} of the fetch through {@code citation}, or 0 if there is none. */
+    long getProgress(Citation citation) {
+        Fetch fetch = fetches.get(context.rights().findOriginal(citation));
+        return fetch == null ? 0 : fetch.search.getProgress();
     }
 
     private void checkFetches() {
@@ -92,7 +104,12 @@ final class MediaFetcher {
     private Fetch createFetch(Citation citation) {
         Alarm advanceAlarm = new Alarm(context.node().scheduler(), () -> advanceFetch(citation, new HashMap<>()));
         Fetch fetch = new Fetch(
-                new SourceSearch(context, citation, advanceAlarm::wakeNow),
+                new SourceSearch(
+                        context,
+                        pathSearches,
+                        citation,
+                        advanceAlarm::wakeNow,
+                        failure -> failWaiters(citation, failure)),
                 new LinkedHashMap<>(),
                 new LinkedHashSet<>());
         var _ = fetch.search.getResult().whenComplete((_, failure) -> {
@@ -108,6 +125,15 @@ final class MediaFetcher {
         advanceAlarm.wakeNow();
         checkAlarm.wakeAfter(CHECK_INTERVAL_MILLIS);
         return fetch;
+    }
+
+    /** Peers then use other sources. The demands of users remain, because space may become free. */
+    private void failWaiters(Citation citation, Throwable failure) {
+        Fetch fetch = fetches.get(citation);
+        if (fetch != null) {
+            fetch.demandsByRequester.keySet().removeIf(requester -> !Identifiers.isUserId(requester));
+            List.copyOf(fetch.waiters).forEach(waiter -> waiter.stored.completeExceptionally(failure));
+        }
     }
 
     private void advanceFetch(Citation citation, Map<Room, MediaSources> sourcesByRoom) {

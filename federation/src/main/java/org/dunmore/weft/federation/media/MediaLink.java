@@ -3,17 +3,21 @@ package org.dunmore.weft.federation.media;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongToIntFunction;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
 import org.dunmore.weft.federation.wire.MediaMessage.Reference;
 import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** This server's media requests on one connection. A timeout or a disconnect completes a request as unavailable. */
 final class MediaLink {
@@ -21,24 +25,46 @@ final class MediaLink {
     private static final long LOCAL_TIMEOUT_MILLIS = 10_000;
     private static final long SHARED_TIMEOUT_MILLIS = 60_000;
 
-    private record PendingRequest(long sentMillis, CompletableFuture<Reply> reply) {}
+    private record PendingRequest(long deadlineMillis, CompletableFuture<Reply> reply) {}
 
     private final Scheduler scheduler;
     private final Connection connection;
     private final LongToIntFunction packetRoundTrips;
+
+    /** The link that sends this one's requests, if the peer forwards them to other servers. */
+    private final @Nullable MediaLink directLink;
+
     private final TransferWindow window = new TransferWindow();
     private final LinkedHashMap<Integer, PendingRequest> pendingById = new LinkedHashMap<>();
     private int lastRequestId;
     private int reservedBytes;
 
     MediaLink(Scheduler scheduler, Connection connection, LongToIntFunction packetRoundTrips) {
+        this(scheduler, connection, packetRoundTrips, null);
+    }
+
+    private MediaLink(
+            Scheduler scheduler,
+            Connection connection,
+            LongToIntFunction packetRoundTrips,
+            @Nullable MediaLink directLink) {
+        this.directLink = directLink;
         this.packetRoundTrips = packetRoundTrips;
         this.scheduler = scheduler;
         this.connection = connection;
     }
 
+    /** Returns a link for one path through the peer. Any hop may be shared, so its window follows the whole round trip. */
+    MediaLink createRelayedLink() {
+        return new MediaLink(scheduler, connection, _ -> -1, this);
+    }
+
+    Peer getPeer() {
+        return connection.getPeer();
+    }
+
     boolean isShared() {
-        return !MediaSources.isNear(connection.getPeer());
+        return directLink != null || !MediaSources.isNear(connection.getPeer());
     }
 
     long getTimeoutMillis() {
@@ -63,6 +89,15 @@ final class MediaLink {
 
     CompletableFuture<Reply> requestManifest(Reference reference, int hopLimit) {
         return sendRequest(id -> new MediaMessage.ManifestRequest(id, reference, hopLimit));
+    }
+
+    CompletableFuture<Reply> queryPath(Reference reference, int hopLimit) {
+        return sendRequest(id -> new MediaMessage.PathQuery(id, reference, hopLimit), SHARED_TIMEOUT_MILLIS);
+    }
+
+    /** The range takes no part of the window, because that of its first requester limits it. */
+    CompletableFuture<Reply> forwardRange(RangeRequest request) {
+        return sendRequest(id -> new RangeRequest(id, request.reference(), request.offset(), request.length()));
     }
 
     CompletableFuture<Reply> queryRemoval(RoomId roomId, String serverName, int hopLimit) {
@@ -94,18 +129,27 @@ final class MediaLink {
     }
 
     void expireRequests() {
-        long minSentMillis = connection.isOpen() ? scheduler.getNow() - getTimeoutMillis() : Scheduler.NEVER;
-        while (!pendingById.isEmpty() && pendingById.firstEntry().getValue().sentMillis < minSentMillis) {
-            handleReply(Reply.createUnavailable(pendingById.firstEntry().getKey()));
-        }
+        long minDeadlineMillis = connection.isOpen() ? scheduler.getNow() : Scheduler.NEVER;
+        List<Integer> expiredIds = pendingById.entrySet().stream()
+                .filter(entry -> entry.getValue().deadlineMillis < minDeadlineMillis)
+                .map(Map.Entry::getKey)
+                .toList();
+        expiredIds.forEach(id -> handleReply(Reply.createUnavailable(id)));
     }
 
     private CompletableFuture<Reply> sendRequest(IntFunction<MediaMessage> requestFactory) {
+        return sendRequest(requestFactory, getTimeoutMillis());
+    }
+
+    private CompletableFuture<Reply> sendRequest(IntFunction<MediaMessage> requestFactory, long timeoutMillis) {
+        if (directLink != null) {
+            return directLink.sendRequest(requestFactory, timeoutMillis);
+        }
         if (!connection.isOpen()) {
             return completedFuture(Reply.createUnavailable(0));
         }
         lastRequestId = lastRequestId % Integer.MAX_VALUE + 1;
-        PendingRequest pending = new PendingRequest(scheduler.getNow(), new CompletableFuture<>());
+        PendingRequest pending = new PendingRequest(scheduler.getNow() + timeoutMillis, new CompletableFuture<>());
         pendingById.put(lastRequestId, pending);
         connection.markUsed();
         connection.sendMessage(new Message.Media(requestFactory.apply(lastRequestId)));

@@ -9,6 +9,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.MediaMessage.ManifestRequest;
+import org.dunmore.weft.federation.wire.MediaMessage.PathQuery;
 import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
 import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.MediaMessage.Request;
@@ -19,10 +20,12 @@ import org.dunmore.weft.federation.wire.Message;
 final class MediaResponder implements Connection.StreamWorker {
     private static final int MAX_UNANSWERED_COUNT = 1024;
     private static final int MAX_READ_COUNT = 2;
+    private static final int MAX_FORWARDED_BYTES = 1 << 20;
     private static final int REQUEST_COST = 200;
 
     private final MediaContext context;
     private final MediaFetcher fetcher;
+    private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
     private final Connection connection;
     private final RepetitionBudget budget;
@@ -30,6 +33,7 @@ final class MediaResponder implements Connection.StreamWorker {
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private int heldCount;
     private int readCount;
+    private int forwardedBytes;
 
     /** Whether the first request waits for a {@link RemovalChecks} result. The others wait too, to stay in order. */
     private boolean awaitsCheck;
@@ -37,11 +41,13 @@ final class MediaResponder implements Connection.StreamWorker {
     MediaResponder(
             MediaContext context,
             MediaFetcher fetcher,
+            PathSearches pathSearches,
             RemovalChecks removalChecks,
             Connection connection,
             RepetitionBudget budget) {
         this.context = context;
         this.fetcher = fetcher;
+        this.pathSearches = pathSearches;
         this.removalChecks = removalChecks;
         this.connection = connection;
         this.budget = budget;
@@ -68,6 +74,7 @@ final class MediaResponder implements Connection.StreamWorker {
         return !requests.isEmpty()
                 && !awaitsCheck
                 && readCount < MAX_READ_COUNT
+                && forwardedBytes < MAX_FORWARDED_BYTES
                 && budget.getAvailableMillis(now) <= now;
     }
 
@@ -107,7 +114,7 @@ final class MediaResponder implements Connection.StreamWorker {
         } else if (context.rights().tryVerify(citation)) {
             readFile(request, citation);
         } else {
-            fetchFile(request, citation);
+            handleMissingFile(request, citation);
         }
         return REQUEST_COST;
     }
@@ -123,7 +130,6 @@ final class MediaResponder implements Connection.StreamWorker {
 
     private void readFile(Request request, Citation citation) {
         MediaId id = citation.mediaId();
-        int endOffset = request instanceof RangeRequest range ? range.offset() + range.length() : 0;
         CompletableFuture<byte[]> content = request instanceof RangeRequest range
                 ? context.files().readRange(id, range.offset(), range.length())
                 : context.files()
@@ -133,16 +139,55 @@ final class MediaResponder implements Connection.StreamWorker {
         var _ = content.whenComplete((bytes, failure) -> {
             readCount--;
             if (failure == null) {
-                budget.recordReply(id, endOffset, bytes.length, context.getNow());
-                connection.sendMessage(new Message.Media(new Reply(request.requestId(), Status.AVAILABLE, 0, bytes)));
+                sendContent(request, 0, bytes);
             } else {
-                fetchFile(request, citation);
+                handleMissingFile(request, citation);
             }
             scheduleWork();
         });
     }
 
-    private void fetchFile(Request request, Citation citation) {
+    private void handleMissingFile(Request request, Citation citation) {
+        switch (request) {
+            case ManifestRequest manifestRequest -> fetchFile(manifestRequest, citation);
+            case PathQuery query -> forwardQuery(query, citation);
+            case RangeRequest range -> forwardRange(range, citation);
+        }
+    }
+
+    private void forwardQuery(PathQuery query, Citation citation) {
+        heldCount++;
+        var _ = pathSearches
+                .forwardQuery(citation, query.hopLimit(), connection.getPeer())
+                .thenAccept(path -> {
+                    heldCount--;
+                    path.ifPresentOrElse(
+                            found -> sendContent(
+                                    query,
+                                    found.relayCount() + 1,
+                                    found.manifest().encode()),
+                            () -> sendStatus(query, Status.UNAVAILABLE));
+                });
+    }
+
+    private void forwardRange(RangeRequest request, Citation citation) {
+        heldCount++;
+        forwardedBytes += request.length();
+        var _ = pathSearches
+                .forwardRange(citation, request, connection.getPeer())
+                .thenAccept(reply -> {
+                    heldCount--;
+                    forwardedBytes -= request.length();
+                    if (reply.status() == Status.AVAILABLE) {
+                        sendContent(request, 0, reply.bytes());
+                    } else {
+                        sendStatus(request, Status.UNAVAILABLE);
+                    }
+                    scheduleWork();
+                });
+    }
+
+    private void fetchFile(ManifestRequest request, Citation citation) {
         if (getHopLimit(request) == 0) {
             sendStatus(request, Status.UNAVAILABLE);
             return;
@@ -154,15 +199,26 @@ final class MediaResponder implements Connection.StreamWorker {
                     heldCount--;
                     if (failure == null && stored) {
                         enqueueRequest(new ManifestRequest(request.requestId(), request.reference(), 0));
+                    } else if (failure == null) {
+                        sendReply(request, Status.PENDING, fetcher.getProgress(citation), new byte[0]);
                     } else {
-                        sendStatus(request, failure == null ? Status.PENDING : Status.UNAVAILABLE);
+                        sendStatus(request, Status.UNAVAILABLE);
                     }
                 });
     }
 
     private void sendStatus(Request request, Status status) {
-        long progress = status == Status.PENDING ? context.transfers().getProgress() : 0;
-        connection.sendMessage(new Message.Media(new Reply(request.requestId(), status, progress, new byte[0])));
+        sendReply(request, status, 0, new byte[0]);
+    }
+
+    private void sendContent(Request request, int relayCount, byte[] bytes) {
+        int endOffset = request instanceof RangeRequest range ? range.offset() + range.length() : 0;
+        budget.recordReply(request.reference().mediaId(), endOffset, bytes.length, context.getNow());
+        sendReply(request, Status.AVAILABLE, relayCount, bytes);
+    }
+
+    private void sendReply(Request request, Status status, long progress, byte[] bytes) {
+        connection.sendMessage(new Message.Media(new Reply(request.requestId(), status, progress, bytes)));
     }
 
     private static int getHopLimit(Request request) {

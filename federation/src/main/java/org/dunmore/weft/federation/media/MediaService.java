@@ -47,6 +47,7 @@ public final class MediaService {
     private final MediaContext context;
     private final CitationIndex index;
     private final MediaFetcher fetcher;
+    private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
     private final ForwardVerifier forwardVerifier;
     private final Map<Connection, MediaResponder> responders = new HashMap<>();
@@ -75,7 +76,8 @@ public final class MediaService {
                 new MediaRights(node, index, views, files),
                 new TransferScheduler(node.scheduler(), files, replicator::getLastBulkMillis, packetRoundTrips));
         deletionAlarm = new Alarm(node.scheduler(), this::retryDeletions);
-        fetcher = new MediaFetcher(context);
+        pathSearches = new PathSearches(context);
+        fetcher = new MediaFetcher(context, pathSearches);
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
@@ -95,7 +97,8 @@ public final class MediaService {
 
     /**
      * Completes with the manifest once the file is stored, or empty if it is still on its way after {@code timeoutMillis}.
-     * Fails with {@link RemoteFailureException} if {@code userId} has no right to it, or with {@link MediaTooLargeException}.
+     * Fails with {@link RemoteFailureException} if {@code userId} has no right to it, with {@link MediaTooLargeException}, or
+     * with the error of {@link MediaFiles} if this server cannot store it.
      */
     public CompletableFuture<Optional<MediaManifest>> openFile(MediaId id, String userId, long timeoutMillis) {
         return context.files().findManifest(id).thenCompose(manifest -> {
@@ -155,7 +158,7 @@ public final class MediaService {
                 MANIFEST_REQUEST_COST + removalChecks.handleQuery(connection, query);
             case MediaMessage.Request request -> {
                 responders.computeIfAbsent(connection, this::createResponder).enqueueRequest(request);
-                yield request instanceof MediaMessage.ManifestRequest ? MANIFEST_REQUEST_COST : 0;
+                yield request instanceof MediaMessage.RangeRequest ? 0 : MANIFEST_REQUEST_COST;
             }
         };
     }
@@ -174,7 +177,7 @@ public final class MediaService {
                                 : Math.ceilDiv(
                                         SHARED_REPETITION_RATE,
                                         context.peers().getSites().getOwnSiteSize())));
-        return new MediaResponder(context, fetcher, removalChecks, connection, budget);
+        return new MediaResponder(context, fetcher, pathSearches, removalChecks, connection, budget);
     }
 
     private void addCitations(Room room, StoredEvent event) {

@@ -3,9 +3,12 @@ package org.dunmore.weft.federation.media;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.media.MediaSources.Role;
@@ -28,6 +31,11 @@ final class SourceSearch {
     /** Progress is a claim, so the member is also bypassed this long after the start or the last reconnection. */
     private static final long MAX_DELEGATION_MILLIS = 1_800_000;
 
+    private static final long MAX_PATH_SEARCH_INTERVAL_MILLIS = 120_000;
+
+    /** A higher claim of a member could make this server's own progress overflow. */
+    private static final long MAX_REPORTED_PROGRESS = 1L << 48;
+
     private enum Phase {
         IDLE,
         CONNECTING,
@@ -37,7 +45,8 @@ final class SourceSearch {
     /** The requests to one member. */
     private static final class Attempt {
         final Peer peer;
-        final Backoff backoff;
+        Role role;
+        Backoff backoff;
         Phase phase = Phase.IDLE;
         long startMillis = Scheduler.DISTANT_PAST;
         int hopLimit;
@@ -53,7 +62,20 @@ final class SourceSearch {
 
         Attempt(Source source) {
             peer = source.peer();
-            backoff = source.role().fetches ? new Backoff(1000, 30_000) : new Backoff(10_000, 3_600_000);
+            role = source.role();
+            backoff = createBackoff(role);
+        }
+
+        /** A failure in one role predicts nothing about a role of the other kind. */
+        void updateRole(Role newRole) {
+            if (newRole.fetches != role.fetches) {
+                backoff = createBackoff(newRole);
+            }
+            role = newRole;
+        }
+
+        private static Backoff createBackoff(Role role) {
+            return role.fetches ? new Backoff(1000, 30_000) : new Backoff(10_000, 3_600_000);
         }
     }
 
@@ -61,7 +83,10 @@ final class SourceSearch {
     private final Citation citation;
     private final MediaMessage.Reference reference;
     private final AdmittedServers admittedServers;
+    private final PathSearches pathSearches;
     private final Runnable changeListener;
+    private final Consumer<Throwable> storageFailureListener;
+    private final Backoff pathBackoff = new Backoff(PathSearches.MIN_INTERVAL_MILLIS, MAX_PATH_SEARCH_INTERVAL_MILLIS);
     private final Map<Peer, Attempt> attempts = new LinkedHashMap<>();
     private final CompletableFuture<Void> result = new CompletableFuture<>();
     private boolean transferring;
@@ -69,8 +94,21 @@ final class SourceSearch {
     private long delegationStartMillis;
     private long lastProgressMillis;
 
-    /** {@code changeListener} runs when {@link #advanceSearch} has new work. */
-    SourceSearch(MediaContext context, Citation citation, Runnable changeListener) {
+    private long progress;
+    private long storedRangeCount;
+
+    /**
+     * @param changeListener runs when {@link #advanceSearch} has new work
+     * @param storageFailureListener runs when this server cannot store the file. The search continues.
+     */
+    SourceSearch(
+            MediaContext context,
+            PathSearches pathSearches,
+            Citation citation,
+            Runnable changeListener,
+            Consumer<Throwable> storageFailureListener) {
+        this.pathSearches = pathSearches;
+        this.storageFailureListener = storageFailureListener;
         this.context = context;
         this.citation = citation;
         this.changeListener = changeListener;
@@ -87,6 +125,15 @@ final class SourceSearch {
         return result;
     }
 
+    /** Returns a number that grows while this server, or one that fetches for it, advances toward this file. */
+    long getProgress() {
+        return progress;
+    }
+
+    void resetPathBackoff() {
+        pathBackoff.reset();
+    }
+
     /** Members named in {@code requesterNames} wait for this server, so they are not asked to fetch for it. */
     void advanceSearch(MediaSources sources, int hopLimit, Set<String> requesterNames) {
         long now = context.getNow();
@@ -96,8 +143,15 @@ final class SourceSearch {
             lastProgressMillis = now;
             attempts.values().stream().filter(attempt -> attempt.urgent).forEach(attempt -> attempt.backoff.reset());
             attempts.values().forEach(attempt -> attempt.failed = false);
+            resetPathBackoff();
         }
         unreachableCount = sources.getUnreachableCount();
+        TransferScheduler transfers = context.transfers();
+        // A transfer may wait behind those with a shorter remainder, so their ranges count too.
+        if (transfers.isTransferring(citation.mediaId()) && transfers.getStoredRangeCount() != storedRangeCount) {
+            progress++;
+        }
+        storedRangeCount = transfers.getStoredRangeCount();
         if (transferring) {
             return;
         }
@@ -119,17 +173,25 @@ final class SourceSearch {
         }
         AdmittedServers.Route route = admittedServers.getRoute();
         Peer sender = context.peers().getDirectory().getPeer(route.sourceName());
-        for (Source source : sources.listSources(sender, route.admittedNames())) {
+        List<Source> orderedSources = sources.listSources(sender, route.admittedNames());
+        if (pathBackoff.getEndMillis() <= now && orderedSources.stream().noneMatch(this::precedesPathSearch)) {
+            startPathSearch();
+        }
+        for (Source source : orderedSources) {
             Attempt attempt = attempts.computeIfAbsent(source.peer(), _ -> new Attempt(source));
+            attempt.updateRole(source.role());
             if (attempt.phase != Phase.IDLE || attempt.pending || attempt.backoff.getEndMillis() > now) {
                 continue;
             }
-            if (!(delegated && source.role() == Role.UNCONNECTED) && tryAcquireLink(source.peer())) {
-                // A long search must not look like a stall to the servers that wait for this one.
-                // Retries must, because one of those servers may have the only path to the file.
-                if (!attempt.failed) {
-                    context.transfers().recordProgress();
-                }
+            if (delegated && source.role() == Role.UNCONNECTED) {
+                return;
+            }
+            // A long search, or its wait for a heal, must not look like a stall to the servers that wait for this one.
+            // Retries must, because one of those servers may have the only path to the file.
+            if (!attempt.failed) {
+                progress++;
+            }
+            if (transfers.tryAcquireLink(source.peer())) {
                 attempt.urgent = source.role().fetches && !(delegated && source.role() == Role.DELEGATE);
                 attempt.hopLimit =
                         attempt.urgent && !requesterNames.contains(source.peer().getName()) ? hopLimit : 0;
@@ -139,8 +201,32 @@ final class SourceSearch {
         }
     }
 
-    private boolean tryAcquireLink(Peer peer) {
-        return MediaSources.isNear(peer) || context.transfers().tryAcquireSharedLink();
+    /** Returns whether {@code source} has yet to be asked to fetch the file. */
+    private boolean precedesPathSearch(Source source) {
+        Attempt attempt = attempts.get(source.peer());
+        return source.role().fetches && (attempt == null || attempt.startMillis == Scheduler.DISTANT_PAST);
+    }
+
+    private void startPathSearch() {
+        CompletableFuture<Optional<PathSearches.Path>> search = pathSearches.tryStartSearch(citation);
+        if (search != null) {
+            pathBackoff.recordFailure(context.getNow());
+            failOnError(search.thenCompose(
+                    path -> path.map(this::transferOverPath).orElseGet(() -> completedFuture(null))));
+        }
+    }
+
+    private CompletableFuture<Void> transferOverPath(PathSearches.Path path) {
+        resetPathBackoff();
+        return transferFile(path.link(), path.manifest(), changeListener);
+    }
+
+    private void failOnError(CompletableFuture<Void> operation) {
+        var _ = operation.whenComplete((_, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            }
+        });
     }
 
     private void startAttempt(Attempt attempt, long now) {
@@ -155,19 +241,14 @@ final class SourceSearch {
             if (attempt.phase == Phase.IDLE
                     && attempt.pending
                     && now - attempt.startMillis >= POLL_INTERVAL_MILLIS
-                    && tryAcquireLink(attempt.peer)) {
+                    && context.transfers().tryAcquireLink(attempt.peer)) {
                 startAttempt(attempt, now);
             }
         } else if (connection != null && connection.hasFeature(MediaMessage.FEATURE)) {
             attempt.phase = Phase.REQUESTED;
             MediaLink link = context.transfers().getLink(connection);
-            var _ = link.requestManifest(reference, attempt.hopLimit)
-                    .thenCompose(reply -> handleReply(attempt, link, reply))
-                    .whenComplete((_, failure) -> {
-                        if (failure != null) {
-                            result.completeExceptionally(failure);
-                        }
-                    });
+            failOnError(link.requestManifest(reference, attempt.hopLimit)
+                    .thenCompose(reply -> handleReply(attempt, link, reply)));
         } else if (now - attempt.startMillis > CONNECT_TIMEOUT_MILLIS) {
             failAttempt(attempt);
         } else {
@@ -184,16 +265,15 @@ final class SourceSearch {
         if (attempt.pending) {
             if (wasPending && reply.progress() != attempt.progress) {
                 lastProgressMillis = context.getNow();
-                context.transfers().recordProgress();
+                // An increment would circulate for ever among servers that wait for each other.
+                progress = Math.max(progress, Math.min(reply.progress(), MAX_REPORTED_PROGRESS));
             }
             attempt.progress = reply.progress();
             return completedFuture(null);
         }
         try {
             MediaManifest manifest = MediaManifest.decode(reply.bytes(), citation.mediaId());
-            if (!transferring && !result.isDone() && context.rights().markVerified(citation)) {
-                return transferFile(attempt, link, manifest);
-            }
+            return transferFile(link, manifest, () -> failAttempt(attempt));
         } catch (MalformedDataException _) {
             // An unavailable file has an empty manifest.
             failAttempt(attempt);
@@ -201,7 +281,10 @@ final class SourceSearch {
         return completedFuture(null);
     }
 
-    private CompletableFuture<Void> transferFile(Attempt attempt, MediaLink link, MediaManifest manifest) {
+    private CompletableFuture<Void> transferFile(MediaLink link, MediaManifest manifest, Runnable failureListener) {
+        if (transferring || result.isDone() || !context.rights().markVerified(citation)) {
+            return completedFuture(null);
+        }
         MediaFiles files = context.files();
         transferring = true;
         return files.findManifest(citation.mediaId())
@@ -214,14 +297,19 @@ final class SourceSearch {
                     if (manifest.length() > files.getMaxFetchedBytes()) {
                         throw new MediaTooLargeException(manifest.length(), files.getMaxFetchedBytes());
                     }
-                    return context.transfers().transferFile(link, reference, manifest);
+                    return context.transfers()
+                            .transferFile(link, reference, manifest)
+                            .exceptionally(failure -> {
+                                storageFailureListener.accept(failure);
+                                return false;
+                            });
                 })
                 .thenAccept(complete -> {
                     transferring = false;
                     if (complete) {
                         result.complete(null);
                     } else {
-                        failAttempt(attempt);
+                        failureListener.run();
                     }
                 });
     }

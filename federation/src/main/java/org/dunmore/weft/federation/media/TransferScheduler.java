@@ -7,9 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MediaId;
@@ -38,7 +42,7 @@ final class TransferScheduler {
     private final Alarm requestAlarm;
     private long reconnectionMillis = Scheduler.DISTANT_PAST;
     private long lastSharedRequestMillis = Scheduler.DISTANT_PAST;
-    private long progress;
+    private long storedRangeCount;
 
     TransferScheduler(
             Scheduler scheduler, MediaFiles files, LongSupplier lastBulkMillis, LongToIntFunction packetRoundTrips) {
@@ -53,21 +57,21 @@ final class TransferScheduler {
         return links.computeIfAbsent(connection, _ -> new MediaLink(scheduler, connection, packetRoundTrips));
     }
 
-    /** Returns a number that grows while this server, or one that fetches for it, tries sources or receives files. */
-    long getProgress() {
-        return progress;
-    }
-
-    void recordProgress() {
-        progress++;
+    /** Returns how many ranges of all files this server has stored. */
+    long getStoredRangeCount() {
+        return storedRangeCount;
     }
 
     void recordReconnection() {
         reconnectionMillis = scheduler.getNow();
     }
 
-    /** Returns whether a request may cross a shared link now. */
-    boolean tryAcquireSharedLink() {
+    /** Returns whether a request may be sent to {@code peer} now. */
+    boolean tryAcquireLink(Peer peer) {
+        return MediaSources.isNear(peer) || tryAcquireSharedLink();
+    }
+
+    private boolean tryAcquireSharedLink() {
         if (isHealing() && scheduler.getNow() - lastSharedRequestMillis < HEAL_REQUEST_INTERVAL_MILLIS) {
             return false;
         }
@@ -79,7 +83,10 @@ final class TransferScheduler {
         return transfers.containsKey(id);
     }
 
-    /** Completes with whether the whole file is stored. Requires that the file is not being transferred. */
+    /**
+     * Completes with whether the source supplied the whole file, and fails if this server cannot store it. Requires that
+     * the file is not being transferred.
+     */
     CompletableFuture<Boolean> transferFile(MediaLink link, MediaMessage.Reference reference, MediaManifest manifest) {
         MediaId id = reference.mediaId();
         Transfer transfer = new Transfer(link, reference, manifest);
@@ -89,7 +96,7 @@ final class TransferScheduler {
                 transfer.requestedLength = storedLength;
                 transfer.recordStored(storedLength);
             } else {
-                transfer.finishTransfer(false);
+                transfer.failTransfer(failure);
             }
         });
         return transfer.result;
@@ -115,7 +122,12 @@ final class TransferScheduler {
 
     private void requestRanges() {
         int freeBytes = MAX_RESERVED_BYTES
-                - links.values().stream().mapToInt(MediaLink::getReservedBytes).sum();
+                - Stream.concat(
+                                links.values().stream(),
+                                transfers.values().stream().map(transfer -> transfer.link))
+                        .distinct()
+                        .mapToInt(MediaLink::getReservedBytes)
+                        .sum();
         for (Transfer transfer : transfers.values().stream()
                 .sorted(Comparator.comparingInt(Transfer::getUnrequestedBytes))
                 .toList()) {
@@ -164,11 +176,16 @@ final class TransferScheduler {
                     .thenCompose(reply -> result.isDone() || reply.bytes().length != length
                             ? completedFuture(false)
                             : files.appendRange(reference.mediaId(), manifest, offset, reply.bytes())
-                                    .handle((_, failure) -> failure == null))
-                    .thenAccept(stored -> {
+                                    .thenApply(_ -> true))
+                    .whenComplete((stored, failure) -> {
                         link.releaseBytes(length);
+                        if (failure != null) {
+                            failTransfer(failure);
+                            return;
+                        }
                         slowReplyCount += scheduler.getNow() > slowMillis ? 1 : 0;
                         if (stored) {
+                            storedRangeCount++;
                             recordStored(offset + length);
                         }
                         if (!stored || slowReplyCount >= MAX_SLOW_REPLY_COUNT) {
@@ -178,10 +195,20 @@ final class TransferScheduler {
         }
 
         void recordStored(int storedLength) {
-            recordProgress();
             requestAlarm.wakeNow();
             if (storedLength == manifest.length()) {
                 finishTransfer(true);
+            }
+        }
+
+        /** {@code failure} is that of a {@link MediaFiles} operation. Only malformed data is the source's fault. */
+        void failTransfer(Throwable failure) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            if (cause instanceof MalformedDataException) {
+                finishTransfer(false);
+            } else if (transfers.remove(reference.mediaId(), this)) {
+                files.closePartialFile(reference.mediaId());
+                result.completeExceptionally(failure);
             }
         }
 

@@ -15,6 +15,7 @@ final class MediaCodec {
             case MediaMessage.ManifestRequest m -> writeRequest(64, m, out).writeVarint(m.hopLimit());
             case MediaMessage.RangeRequest m ->
                 writeRequest(65, m, out).writeVarint(m.offset()).writeVarint(m.length());
+            case MediaMessage.PathQuery m -> writeRequest(68, m, out).writeVarint(m.hopLimit());
             case MediaMessage.RemovalQuery m -> {
                 m.roomId().write(out.writeByte(67).writeVarint(m.requestId()));
                 out.writeString(m.serverName()).writeVarint(m.hopLimit());
@@ -52,6 +53,9 @@ final class MediaCodec {
                         RoomId.read(in),
                         in.readString(Identifiers.MAX_BYTES, "server name"),
                         in.readVarint(MediaMessage.RemovalQuery.MAX_HOP_LIMIT, "hop limit"));
+            case 68 ->
+                new MediaMessage.PathQuery(
+                        requestId, readReference(in), in.readVarint(MediaMessage.PathQuery.MAX_HOP_LIMIT, "hop limit"));
             default -> throw new IllegalArgumentException("type " + type + " is not a media message");
         };
     }

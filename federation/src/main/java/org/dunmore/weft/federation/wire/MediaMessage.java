@@ -27,6 +27,16 @@ public sealed interface MediaMessage {
     }
 
     /**
+     * Asks for the manifest. With a {@code hopLimit} above 0, a receiver that lacks the file asks its links in the room,
+     * with {@code hopLimit - 1}, and then forwards each {@link RangeRequest} to the first that had the manifest. The
+     * progress of an available {@link Reply} is the number of servers that forward.
+     */
+    record PathQuery(int requestId, Reference reference, int hopLimit) implements Request {
+        public static final String FEATURE = "media-paths";
+        public static final int MAX_HOP_LIMIT = 32;
+    }
+
+    /**
      * Asks whether {@code serverName} is kicked or banned. An available {@link Reply} has the progress 1 if so, and else 0.
      *
      * @param hopLimit above 0, a receiver that has left the room asks its former members, with {@code hopLimit - 1}
@@ -38,7 +48,7 @@ public sealed interface MediaMessage {
     /**
      * The answer to a request.
      *
-     * @param progress with {@link Status#PENDING}, a number that changes while the sender tries sources or receives files
+     * @param progress with {@link Status#PENDING}, a number that changes while the sender advances toward this file
      * @param bytes with {@link Status#AVAILABLE}, the manifest or the range
      */
     record Reply(int requestId, Status status, long progress, byte[] bytes) implements MediaMessage {

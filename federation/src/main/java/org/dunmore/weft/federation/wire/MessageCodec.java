@@ -291,7 +291,7 @@ public final class MessageCodec {
             case 70 ->
                 new Message.NearMembersQuery(
                         RoomId.read(in), in.readVarint(), in.readString(Identifiers.MAX_BYTES, "user ID length"));
-            case 64, 65, 66, 67 -> new Message.Media(MediaCodec.decode(type, in));
+            case 64, 65, 66, 67, 68 -> new Message.Media(MediaCodec.decode(type, in));
             default -> new Unknown(type);
         };
     }

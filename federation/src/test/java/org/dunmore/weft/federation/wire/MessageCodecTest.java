@@ -97,6 +97,7 @@ class MessageCodecTest {
             new Message.Media(new MediaMessage.ManifestRequest(1, file, 8)),
             new Message.Media(new MediaMessage.RangeRequest(2, file, 300_000, 2048)),
             new Message.Media(new MediaMessage.RemovalQuery(3, room, "east.test", 4)),
+            new Message.Media(new MediaMessage.PathQuery(4, file, 32)),
             new Message.Media(new MediaMessage.Reply(2, MediaMessage.Status.PENDING, 9, bytes)),
             new Message.Relay(new RelayMessage.Register()),
             new Message.Relay(new RelayMessage.Watch("east.test")),

@@ -111,7 +111,6 @@ class MediaTransferTest {
     }
 
     @Test
-    @ExpectedToFail("no member knows which server of its site has a bridge, so none asks it to fetch")
     void fileCrossesABridgeWhoseServerHasNoReader() {
         for (int westIndex = 0; westIndex < 4; westIndex++) {
             for (int eastIndex = 0; eastIndex < 4; eastIndex++) {
@@ -120,7 +119,7 @@ class MediaTransferTest {
 
                 requestFile(reader, id);
 
-                awaitFile(List.of(reader), id, 300_000);
+                awaitFile(List.of(reader), id, 120_000);
             }
         }
     }

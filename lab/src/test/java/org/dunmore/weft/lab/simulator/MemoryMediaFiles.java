@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ final class MemoryMediaFiles implements MediaFiles {
     private final Map<MediaId, Integer> storedLengths = new HashMap<>();
     private final Map<MediaId, String> uploaders = new HashMap<>();
     private final Set<MediaId> retainedIds = new HashSet<>();
+    private boolean diskFull;
 
     MemoryMediaFiles(Simulation simulation, SimulatedServer server) {
         this.simulation = simulation;
@@ -37,6 +39,10 @@ final class MemoryMediaFiles implements MediaFiles {
         storedLengths.put(id, length);
         uploaders.put(id, userId);
         return id;
+    }
+
+    void setDiskFull(boolean value) {
+        diskFull = value;
     }
 
     int getStoredLength(MediaId id) {
@@ -65,17 +71,23 @@ final class MemoryMediaFiles implements MediaFiles {
 
     @Override
     public CompletableFuture<byte[]> readRange(MediaId id, int offset, int length) {
-        return completeLater(new byte[hasFile(id) ? length : 0]);
+        return hasFile(id) ? completeLater(new byte[length]) : failLater("the file is not stored");
     }
 
     @Override
     public CompletableFuture<Integer> openPartialFile(MediaId id, MediaManifest manifest) {
+        if (diskFull) {
+            return failLater("the disk is full");
+        }
         manifests.put(id, manifest);
         return completeLater(getStoredLength(id));
     }
 
     @Override
     public CompletableFuture<?> appendRange(MediaId id, MediaManifest manifest, int offset, byte[] bytes) {
+        if (diskFull) {
+            return failLater("the disk is full");
+        }
         return offset == getStoredLength(id)
                 ? completeLater(storedLengths.merge(id, bytes.length, Integer::sum))
                 : CompletableFuture.failedFuture(new MalformedDataException("offset is not the stored length"));
@@ -107,6 +119,10 @@ final class MemoryMediaFiles implements MediaFiles {
     @Override
     public CompletableFuture<?> deleteFile(MediaId id) {
         return completeLater(storedLengths.remove(id));
+    }
+
+    private <T> CompletableFuture<T> failLater(String message) {
+        return completeLater(message).thenCompose(_ -> CompletableFuture.failedFuture(new IOException(message)));
     }
 
     private <T> CompletableFuture<T> completeLater(T value) {

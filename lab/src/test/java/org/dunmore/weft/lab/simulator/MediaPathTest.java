@@ -1,0 +1,183 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.federation.media.MediaService;
+import org.dunmore.weft.federation.wire.MediaId;
+import org.dunmore.weft.federation.wire.MediaMessage.PathQuery;
+import org.dunmore.weft.federation.wire.MediaMessage.Reply;
+import org.dunmore.weft.federation.wire.MediaMessage.Status;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.params.IntRangeSource;
+
+/** A file arrives whenever the messages of its room do. Times are simulated. */
+class MediaPathTest {
+    private static final int FILE_BYTES = 300_000;
+    private static final long DOWNLOAD_TIMEOUT_MILLIS = 120_000;
+    private static final long OTHER_DOWNLOAD_INTERVAL_MILLIS = 15_000;
+
+    private final Map<SimulatedServer, MemoryMediaFiles> files = new HashMap<>();
+    private final Map<SimulatedServer, MediaService> services = new HashMap<>();
+    private Simulation simulation;
+    private Fixture fixture;
+
+    /** Only the pairs of a random tree are connected. The uploader may have left, and the reader may have asked in an outage. */
+    @CartesianTest
+    void fileArrivesDespiteRandomCutsFullDisksAndDepartures(@IntRangeSource(from = 0, to = 40) int seed) {
+        Random random = new Random(seed * 7919L);
+        startServers(seed, random.ints(3 + random.nextInt(4), 0, 1 + seed % 3).toArray());
+        List<SimulatedServer> servers = new ArrayList<>(simulation.getServers());
+        Collections.shuffle(servers, random);
+        SimulatedServer uploader = servers.removeLast();
+        SimulatedServer reader = servers.get(random.nextInt(servers.size()));
+        servers.forEach(server -> files.get(server).setDiskFull(!server.equals(reader) && random.nextInt(3) == 0));
+        MediaId id = shareFile(uploader);
+        fixture.awaitConvergence(simulation.getServers().stream()
+                .mapToInt(SimulatedServer::getIndex)
+                .toArray());
+        if (random.nextInt(3) == 0) {
+            EventId leaveId = fixture.setMembership(uploader.getIndex(), uploader.getIndex(), "leave");
+            servers.forEach(server -> fixture.awaitEvent(server.getIndex(), leaveId));
+        }
+        fixture.getNetwork().cutGroups(List.of(uploader), servers);
+        for (int index = 1; index < servers.size(); index++) {
+            List<SimulatedServer> cutServers = new ArrayList<>(servers.subList(0, index));
+            cutServers.remove(Math.max(0, index - 1 - random.nextInt(2)));
+            fixture.getNetwork().cutGroups(List.of(servers.get(index)), cutServers);
+        }
+        if (random.nextBoolean()) {
+            var _ = openFile(reader, id, 0);
+            simulation.runFor(330_000);
+        }
+        fixture.getNetwork().healNetwork(List.of(uploader), List.of(servers.get(random.nextInt(servers.size()))));
+        simulation.runFor(45_000);
+
+        // Each round repeats the reader's request, and starts the download of another file elsewhere.
+        for (long elapsedMillis = 0;
+                elapsedMillis < DOWNLOAD_TIMEOUT_MILLIS && !files.get(reader).hasFile(id);
+                elapsedMillis += OTHER_DOWNLOAD_INTERVAL_MILLIS) {
+            var _ = openFile(reader, id, 0);
+            MediaId otherId = shareFile(reader);
+            simulation.runFor(OTHER_DOWNLOAD_INTERVAL_MILLIS);
+            servers.forEach(server -> {
+                var _ = openFile(server, otherId, 0);
+            });
+        }
+
+        assertThat(files.get(reader).getStoredLength(id)).isEqualTo(FILE_BYTES);
+    }
+
+    /** In one of the two cases the server with the full disk ranks above the reader. */
+    @CartesianTest
+    void neighborWithAFullDiskDelaysNoFile(@IntRangeSource(from = 1, to = 3) int readerIndex) {
+        startServers(1, 0, 1, 1);
+        files.get(simulation.getServer(3 - readerIndex)).setDiskFull(true);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(0, 1, 2);
+
+        var _ = openFile(simulation.getServer(readerIndex), id, 0);
+
+        awaitFile(simulation.getServer(readerIndex), id, 10_000);
+    }
+
+    @Test
+    void readerWithAFullDiskGetsTheErrorAndLaterTheFile() {
+        startServers(1, 0, 0);
+        SimulatedServer reader = simulation.getServer(1);
+        files.get(reader).setDiskFull(true);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(0, 1);
+
+        CompletableFuture<?> download = openFile(reader, id, 20_000);
+        simulation.runFor(5000);
+
+        assertThat(download).isCompletedExceptionally();
+        assertThat(download.exceptionNow()).isInstanceOf(IOException.class);
+        files.get(reader).setDiskFull(false);
+        awaitFile(reader, id, 60_000);
+    }
+
+    @Test
+    void searchForAnOfflineFileHasABoundedRateAndReportsNoEndlessProgress() {
+        startServers(1, 0, 0, 0, 0, 0, 0);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(0, 1, 2, 3, 4, 5);
+        simulation.getServer(0).kill();
+        simulation.selectServers(1, 2, 3, 4, 5).forEach(server -> {
+            var _ = openFile(server, id, 0);
+        });
+        simulation.runFor(300_000);
+        List<PathQuery> queries = new ArrayList<>();
+        Map<SimulatedServer, List<Long>> progressByServer = new HashMap<>();
+        simulation.addFrameListener((source, _, frame) -> {
+            switch (MessageCodec.decode(frame)) {
+                case Message.Media(PathQuery query) -> queries.add(query);
+                case Message.Media(Reply reply)
+                when reply.status() == Status.PENDING ->
+                    progressByServer
+                            .computeIfAbsent(source, _ -> new ArrayList<>())
+                            .add(reply.progress());
+                default -> {}
+            }
+        });
+
+        simulation.runFor(240_000);
+
+        // Each of 5 servers starts 2 searches, and each search crosses at most 10 links twice.
+        assertThat(queries).hasSizeBetween(1, 200);
+        assertThat(progressByServer.values())
+                .isNotEmpty()
+                .allSatisfy(values -> assertThat(values).containsOnly(values.getFirst()));
+    }
+
+    /** Starts one server for each element of {@code siteIndexes}. */
+    private void startServers(long seed, int... siteIndexes) {
+        simulation = new Simulation(seed, siteIndexes.length);
+        simulation.setRoomVersion(RoomVersion.WEFT_1);
+        simulation.getServers().forEach(server -> server.setSite("site" + siteIndexes[server.getIndex()]));
+        fixture = Fixture.createFixture(simulation, siteIndexes.length);
+        for (SimulatedServer server : simulation.getServers()) {
+            files.put(server, new MemoryMediaFiles(simulation, server));
+            services.put(server, server.getNode().startMedia(files.get(server), server.getProcess()::getView, _ -> -1));
+        }
+        simulation.runFor(30_000);
+    }
+
+    private MediaId shareFile(SimulatedServer server) {
+        SimulatedUser user = fixture.getUser(server.getIndex());
+        MediaId id = files.get(server).addUpload(user.id(), FILE_BYTES);
+        String content = "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + server.getName() + "/" + id + "\"}";
+        simulation.awaitResult(
+                user.sendEvents(fixture.roomId(), List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+        return id;
+    }
+
+    private CompletableFuture<?> openFile(SimulatedServer server, MediaId id, long timeoutMillis) {
+        CompletableFuture<Void> start = new CompletableFuture<>();
+        CompletableFuture<?> download = start.thenCompose(_ -> services.get(server)
+                .openFile(id, fixture.getUser(server.getIndex()).id(), timeoutMillis));
+        server.getProcess().runTask(() -> start.complete(null));
+        return download;
+    }
+
+    private void awaitFile(SimulatedServer server, MediaId id, long timeoutMillis) {
+        simulation.runUntil(
+                () -> files.get(server).hasFile(id),
+                timeoutMillis,
+                () -> "stored length: " + files.get(server).getStoredLength(id));
+    }
+}
