@@ -136,15 +136,47 @@ test("the banner of an undelivered invite needs no member event of the invitee",
   await page.locator("#undelivered-invite", { hasText: "@zero:mistyped.test" }).waitFor();
 });
 
+const KICK_WITH_DRAFT = /removed you from.*half a report/s;
+
 test("a closed page reports a kick that an invite and its withdrawal have followed", async () => {
   const [owner, user] = await pages.registerUsers(0, 0);
   const roomId = await owner.createRoom("Missed", user);
   const page = await pages.openRoom(user, "Missed");
+  await page.locator("#draft").fill("half a report");
   await page.goto("about:blank");
   for (const action of ["kick", "invite", "kick"]) await changeMembership(owner, roomId, action, user);
   await page.goBack();
-  assert.match(await page.locator("#removal").innerText(), /removed you from/);
+  assert.match(await page.locator("#removal").innerText(), KICK_WITH_DRAFT);
+  await reloadAndSync(page);
+  assert.match(await page.locator("#removal").innerText(), KICK_WITH_DRAFT);
 });
+
+for (const missesKick of [false, true]) {
+  test(`a kick notice returns when a shown invite is withdrawn, with missesKick=${missesKick}`, async () => {
+    const [owner, user] = await pages.registerUsers(0, 0);
+    const roomId = await owner.createRoom("Reinvited", user);
+    const page = await pages.openRoom(user, "Reinvited");
+    await page.locator("#draft").fill("half a report");
+    if (missesKick) await page.goto("about:blank");
+    await changeMembership(owner, roomId, "kick", user);
+    if (!missesKick) await page.locator("#removal").waitFor();
+    await changeMembership(owner, roomId, "invite", user);
+    if (missesKick) await page.goBack();
+    await page.getByText("Invite from").waitFor();
+    await reloadAndSync(page);
+    await changeMembership(owner, roomId, "kick", user);
+    const expectedNotice = missesKick ? /no longer lists you.*half a report/s : KICK_WITH_DRAFT;
+    assert.match(await page.locator("#removal").innerText(), expectedNotice);
+    await reloadAndSync(page);
+    assert.match(await page.locator("#removal").innerText(), KICK_WITH_DRAFT);
+  });
+}
+
+/** Returns when the page has applied its initial sync. */
+async function reloadAndSync(page) {
+  await page.reload({ waitUntil: "commit" });
+  await page.waitForRequest(/since=/);
+}
 
 /** Runs `actions` on a moderator in a split, and returns the level of a user whom the other side has promoted. */
 async function moderateDuringPromotion(context, roomName, actions) {

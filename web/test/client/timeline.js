@@ -227,3 +227,29 @@ test("a receipt that arrives after a heal leaves the heal's messages unread", as
   const { rooms } = await user.callApi("GET", "/sync");
   assert.equal(rooms.join[roomId].unread_notifications.notification_count, 5);
 });
+
+test("after a future timestamp of an event without a row, the server orders the next message", async () => {
+  const [reader, writer] = await pages.registerUsers(0, 0);
+  const roomId = await reader.createRoom("Skew", writer);
+  const page = await pages.openRoom(reader, "Skew");
+  // The servers share a clock, so the response is given the timestamp that a fast clock would produce.
+  await page.route(/\/sync\?/, async (route) => {
+    const response = await route.fetch().catch(() => undefined);
+    if (!response) return;
+    const json = await response.json();
+    for (const event of json.rooms?.join?.[roomId]?.timeline?.events ?? []) {
+      if (event.type === "org.example.reading") event.origin_server_ts += 3_600_000;
+    }
+    await route.fulfill({ response, json });
+  });
+  for (const text of ["first", "second"]) {
+    await writer.sendText(roomId, text);
+    await waitUntilOnScreen(page, text);
+  }
+  await writer.callApi("PUT", `/rooms/${roomId}/send/org.example.reading/skewed`, {});
+  const isWindowResponse = async (response) =>
+    /\/messages\?dir=b/.test(response.url()) && (await response.text()).includes("possibly concurrent");
+  await Promise.all([page.waitForResponse(isWindowResponse), writer.sendText(roomId, "possibly concurrent")]);
+  await waitUntilOnScreen(page, "possibly concurrent");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

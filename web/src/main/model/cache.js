@@ -22,6 +22,7 @@ export function saveRoom(room) {
     section: room.section,
     heroIds: room.heroIds,
     isJoinCanceled: room.isJoinCanceled,
+    memberBeforeInvite: room.memberBeforeInvite,
     state: [...STATE_TYPES.flatMap((type) => room.state.listEvents(type)), ...members],
     timeline,
     unreadCount: room.unread.count,
@@ -44,6 +45,7 @@ export function loadRooms() {
       room.isFromCache = true;
       room.heroIds = entry.heroIds;
       room.isJoinCanceled = entry.isJoinCanceled === true;
+      room.memberBeforeInvite = entry.memberBeforeInvite;
       room.state.applyEvents(entry.state);
       Object.assign(room.timeline, entry.timeline);
       room.unread.count = entry.unreadCount;

@@ -37,6 +37,8 @@ export class Room {
   historyRevision = 0;
   /** Whether state resolution has dropped the user's join. */
   isJoinCanceled = false;
+  /** @type {MatrixEvent | undefined} the user's member event when an invite replaced the listed room */
+  memberBeforeInvite;
   /** Whether the room came from the cache or predates a restore of the server, and no sync has confirmed it yet. */
   isFromCache = false;
   /** Whether the room may differ from its entry in the cache. */
@@ -106,7 +108,7 @@ export class Room {
    * @param {Record<string, any>} update the room's part of a sync response
    */
   applySync(section, update) {
-    const previousMember = this.getOwnMemberEvent();
+    const previousMember = this.memberBeforeInvite ?? this.getOwnMemberEvent();
     const isFirstUpdate = this.isFromCache;
     if (isFirstUpdate) {
       this.historicState = this.state;
@@ -130,6 +132,7 @@ export class Room {
     this.membersTask.isStale ||= isFirstUpdate || update.timeline?.limited === true;
     this.state.applyEvents(stateEvents);
     if (section === "leave") this.#applyDeparture(events, previousMember, isFirstUpdate);
+    if (section !== "invite") this.memberBeforeInvite = undefined;
     this.section = section;
     this.state.applyRedactions(events);
     this.historicState.applyRedactions(events);
@@ -164,8 +167,17 @@ export class Room {
     this.state.applyEvents(ownEvents);
     const member = this.getOwnMemberEvent();
     if (!member || !previous || member.event_id === previous.event_id) return;
+    const endsInvite = member.sender !== ownUserId && member.unsigned?.prev_content?.membership === "invite";
+    const isWithdrawal = endsInvite && member.content.membership === "leave";
     if (previous.content.membership !== "join") {
-      this.isJoinCanceled &&= getArrivalIndex(member) < 0;
+      if (isWithdrawal && previous.content.membership === "leave") {
+        const isLaterDeparture =
+          departure?.unsigned?.prev_content?.membership === "join" &&
+          getArrivalIndex(departure) > getArrivalIndex(previous);
+        this.state.applyEvents([isLaterDeparture ? departure : previous]);
+      } else {
+        this.isJoinCanceled &&= getArrivalIndex(member) < 0;
+      }
       return;
     }
     /**
@@ -182,10 +194,15 @@ export class Room {
         event?.unsigned?.prev_content?.membership === "join" &&
         followsJoin(event),
     );
+    if (isWithdrawal && !removal && previous === this.memberBeforeInvite) {
+      // The page missed the end of the join. The room counts as missing until an initial sync names the cause.
+      this.state.applyEvents([previous]);
+      this.isFromCache = true;
+      return;
+    }
     // The withdrawal of an invite cancels the join only if nothing has ended that join before.
-    const endsInvite = member.sender !== ownUserId && member.unsigned?.prev_content?.membership === "invite";
     this.isJoinCanceled = !followsJoin(member) || (endsInvite && !removal);
-    if (endsInvite && removal && member.content.membership === "leave") this.state.applyEvents([removal]);
+    if (isWithdrawal && removal) this.state.applyEvents([removal]);
   }
 
   /**

@@ -164,6 +164,11 @@ class Store {
     // A new join or invite comes with the full state, which replaces the known one.
     const room =
       knownRoom && (knownRoom.section === section || section === "leave") ? knownRoom : new Room(roomId, section);
+    if (section === "invite" && knownRoom && knownRoom !== room) {
+      // If the invite is withdrawn, the room returns with its notice and its draft.
+      room.memberBeforeInvite = knownRoom.getOwnMemberEvent();
+      room.isJoinCanceled = knownRoom.isJoinCanceled;
+    }
     room.applySync(section, update);
     this.search?.applyTimeline(roomId, update.timeline?.events ?? []);
     this.rooms.set(roomId, room);

@@ -21,6 +21,10 @@ const RELOAD_INTERVAL_MILLIS = 1000;
  *
  * @typedef {object} Edge an end of the window, beyond which there may be more events
  * @property {string} [token] absent after the window was trimmed at this end
+ *
+ * @typedef {object} LiveBatch the events of one sync response
+ * @property {MatrixEvent[]} newEvents
+ * @property {number} priorMaxTimestamp the highest timestamp of the earlier batches
  */
 
 /**
@@ -41,7 +45,9 @@ export class Timeline {
   loadTask = new Task();
   #isStale = true;
   #nextReloadMillis = 0;
-  /** @type {MatrixEvent[][]} what the sync has delivered during the running request, whose response may lack it */
+  /** Of all live events. One that has no row, or has left the window, still orders its descendants. */
+  #maxLiveTimestamp = 0;
+  /** @type {LiveBatch[]} what the sync has delivered during the running request, whose response may lack it */
   #concurrentBatches = [];
   #room;
 
@@ -77,8 +83,10 @@ export class Timeline {
 
   /** @param {MatrixEvent[]} newEvents in order of arrival */
   addLiveEvents(newEvents) {
-    if (this.loadTask.isRunning) this.#concurrentBatches.push(newEvents);
-    this.#applyLiveEvents(newEvents);
+    const batch = { newEvents, priorMaxTimestamp: this.#maxLiveTimestamp };
+    if (this.loadTask.isRunning) this.#concurrentBatches.push(batch);
+    this.#applyLiveEvents(batch);
+    this.#maxLiveTimestamp = Math.max(this.#maxLiveTimestamp, ...newEvents.map((event) => event.origin_server_ts));
   }
 
   /**
@@ -123,18 +131,18 @@ export class Timeline {
     return events.length === 0 || events.some((event) => this.visibleIds.includes(event.event_id));
   }
 
-  /** @param {MatrixEvent[]} newEvents */
-  #applyLiveEvents(newEvents) {
+  /** @param {LiveBatch} batch */
+  #applyLiveEvents({ newEvents, priorMaxTimestamp }) {
     const knownIds = new Set(this.events.map((event) => event.event_id));
-    let maxTimestamp = Math.max(...this.events.map((event) => event.origin_server_ts));
+    let maxTimestamp = Math.max(priorMaxTimestamp, ...this.events.map((event) => event.origin_server_ts));
     const appended = [];
     for (const event of newEvents) {
+      const isLatest = event.origin_server_ts > maxTimestamp;
+      maxTimestamp = Math.max(maxTimestamp, event.origin_server_ts);
       if (!ROW_TYPES.includes(event.type) || knownIds.has(event.event_id)) continue;
       // A message of this device depends on every earlier arrival. Any other event can precede a later timestamp.
-      this.#isStale ||= event.origin_server_ts <= maxTimestamp && !event.unsigned?.transaction_id;
-      if (this.#isStale || this.edges.f) continue;
-      maxTimestamp = Math.max(maxTimestamp, event.origin_server_ts);
-      appended.push(event);
+      this.#isStale ||= !isLatest && !event.unsigned?.transaction_id;
+      if (!this.#isStale && !this.edges.f) appended.push(event);
     }
     this.events = applyRedactions([...this.events, ...appended], newEvents);
     this.#trimWindow();
