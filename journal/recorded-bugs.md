@@ -28,7 +28,6 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 |---|---|---|
 | Any server can replace an invite | `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt` | Only the forged invite is listed |
 | A revoked key signs valid events | `UntrustedClaimTest.relayDeliversNoEventThatAKeySignedAfterItsRevocation` | A server that holds the revocation accepts the event from a relay |
-| The holder count just after a cut | `HolderCountTest.countJustAfterACutIncludesTheWholeSide` | 3 of the 6 reachable holders |
 
 ## Not reproduced
 

@@ -31,6 +31,12 @@ public final class HolderCounter {
     private static final int TIMEOUT_MILLIS = 6000;
     private static final int HOP_MILLIS = 200;
 
+    /** A query that takes this long has probably timed out on a broken link, and missed the servers behind it. */
+    private static final int MIN_STALL_MILLIS = TIMEOUT_MILLIS / 2;
+
+    /** Such a query is repeated once, after the tree has had this much more time to replace the link. */
+    private static final int REPAIR_DELAY_MILLIS = 2000;
+
     /** Beyond this rate in a room, a server answers for itself alone, so that a query is amplified only so far. */
     private static final int QUERIES_PER_SECOND = 5;
 
@@ -48,8 +54,21 @@ public final class HolderCounter {
     }
 
     public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
+        long startMillis = scheduler.getNow();
         return findHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, null)
+                .thenCompose(hashes -> scheduler.getNow() - startMillis < MIN_STALL_MILLIS
+                        ? CompletableFuture.completedFuture(hashes)
+                        : repeatQuery(roomId, eventId, hashes))
                 .thenApply(List::size);
+    }
+
+    private CompletableFuture<List<Long>> repeatQuery(RoomId roomId, EventId eventId, List<Long> knownHashes) {
+        CompletableFuture<Void> delay = new CompletableFuture<>();
+        scheduler.scheduleAction(scheduler.getNow() + REPAIR_DELAY_MILLIS, () -> delay.complete(null));
+        return delay.thenCompose(_ -> findHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, null))
+                .thenApply(hashes -> Stream.concat(knownHashes.stream(), hashes.stream())
+                        .distinct()
+                        .toList());
     }
 
     public void handleQuery(Connection connection, HoldersQuery query) {

@@ -10,7 +10,6 @@ import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 only asks every member for an eager link, so that a query reaches it on several paths. */
 class HolderCountTest {
@@ -34,7 +33,6 @@ class HolderCountTest {
 
     /** All 12 servers are honest, and hold the event before the cut. */
     @Test
-    @ExpectedToFail("the query follows tree links that the cut has broken")
     void countJustAfterACutIncludesTheWholeSide() {
         for (long seed = 1; seed <= 8; seed++) {
             Simulation honest = new Simulation(seed, 12);
