@@ -14,6 +14,4 @@ The version is not the cause: the test had one pair of ends, and 8 of 12 other p
 
 **Tests.** `MediaTransferTest.fileCrossesOnceThroughAnyPairOfServers`.
 
-**Open.** If the bridge's receiving end has no reader and is not the top of its site, nobody asks it to fetch: presence reports do not name bridges.
-Asking every near member to fetch was not tried, because each would then search the whole room for a file whose server is offline.
-`MediaTransferTest.fileCrossesABridgeWhoseServerHasNoReader` is expected to fail.
+**A bridge without a reader.** Presence reports do not name bridges, so nobody asked its receiving end to fetch. The [path search](bug-other-downloads-stall-file.md) finds it (`MediaTransferTest.fileCrossesABridgeWhoseServerHasNoReader`).
