@@ -26,3 +26,6 @@ senders need no change. Over a WAN, the requests for heads within a period share
 
 A later trace of a late run counted the bytes on the link: for 100 s, 60 to 85% of each direction was to or from the attackers. Each server takes about 100 kB of a flood before it refuses the sender, and the full link
 slows that down. It also delivers the forger's offers in bursts, which `OfferLimit` counts as one moment each. A lower limit would refuse an honest server whose offers cross the same queue, and a shared verdict would let one hostile server accuse any other.
+
+Of the unseen seeds 72001 to 72030, three are late with the [earlier replacement of parents](bug-cut-stalls-delivery-within-side.md): 72004, 72010 and 72021, at 62 to 83 s. Without it only 72025 is, at 63 s. The median is 29 to 30 s in both,
+and the runs are too few to tell a regression from chance. The honest network of 104 servers heals in 31 to 52 s on seeds 72001 to 72012.
