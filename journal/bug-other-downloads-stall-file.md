@@ -14,7 +14,8 @@
 
 **Fix.** When those fail or stall, a `PathQuery` spreads over the room's links until it meets a holder, and the servers on the path forward the ranges (`PathSearches`).
 Progress belongs to one fetch. A server takes the maximum of its own and its delegate's, because increments would circulate among servers that wait for each other.
-A storage error ends the peers' demands and gives users 507. A change of role replaces the backoff.
+Only a number above the member's highest counts: a server with a full disk restarts its fetch, and the changing number looked like progress (seed 90 of the random test).
+A storage error ends the peers' demands, gives users 507, and pauses that server's path searches, which would displace those of others. A change of role replaces the backoff.
 
 **Rejected.** Asking every neighbor to fetch: after a heal every member would download a file that one user had opened, and a full disk would still block the path.
 

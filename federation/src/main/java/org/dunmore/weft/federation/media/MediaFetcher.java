@@ -27,7 +27,7 @@ final class MediaFetcher {
 
     private static final long CHECK_INTERVAL_MILLIS = 500;
 
-    private record Waiter(CompletableFuture<Boolean> stored) {}
+    private record Waiter(String requester, CompletableFuture<Boolean> stored) {}
 
     private record Demand(int hopLimit, long expiryMillis) {}
 
@@ -66,7 +66,7 @@ final class MediaFetcher {
         if (Identifiers.isUserId(requester)) {
             fetch.search.resetPathBackoff();
         }
-        Waiter waiter = new Waiter(new CompletableFuture<>());
+        Waiter waiter = new Waiter(requester, new CompletableFuture<>());
         Set<Waiter> waiters = fetch.waiters;
         waiters.add(waiter);
         context.node().scheduler().scheduleAction(now + timeoutMillis, () -> {
@@ -127,12 +127,15 @@ final class MediaFetcher {
         return fetch;
     }
 
-    /** Peers then use other sources. The demands of users remain, because space may become free. */
+    /** A peer that is told uses other sources. The demands of users remain, because space may become free. */
     private void failWaiters(Citation citation, Throwable failure) {
         Fetch fetch = fetches.get(citation);
         if (fetch != null) {
-            fetch.demandsByRequester.keySet().removeIf(requester -> !Identifiers.isUserId(requester));
-            List.copyOf(fetch.waiters).forEach(waiter -> waiter.stored.completeExceptionally(failure));
+            for (Waiter waiter : List.copyOf(fetch.waiters)) {
+                if (waiter.stored.completeExceptionally(failure) && !Identifiers.isUserId(waiter.requester)) {
+                    fetch.demandsByRequester.remove(waiter.requester);
+                }
+            }
         }
     }
 

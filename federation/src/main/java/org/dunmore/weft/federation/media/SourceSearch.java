@@ -55,6 +55,7 @@ final class SourceSearch {
         /** Whether the member's last reply said that it is fetching the file. */
         boolean pending;
 
+        /** The highest that the member has reported since the start or the last reconnection. */
         long progress;
 
         /** Whether a request to the member has failed since the start or the last reconnection. */
@@ -96,6 +97,7 @@ final class SourceSearch {
 
     private long progress;
     private long storedRangeCount;
+    private long storageFailureMillis = Scheduler.DISTANT_PAST;
 
     /**
      * @param changeListener runs when {@link #advanceSearch} has new work
@@ -142,7 +144,10 @@ final class SourceSearch {
             delegationStartMillis = now;
             lastProgressMillis = now;
             attempts.values().stream().filter(attempt -> attempt.urgent).forEach(attempt -> attempt.backoff.reset());
-            attempts.values().forEach(attempt -> attempt.failed = false);
+            for (Attempt attempt : attempts.values()) {
+                attempt.failed = false;
+                attempt.progress = 0;
+            }
             resetPathBackoff();
         }
         unreachableCount = sources.getUnreachableCount();
@@ -174,7 +179,10 @@ final class SourceSearch {
         AdmittedServers.Route route = admittedServers.getRoute();
         Peer sender = context.peers().getDirectory().getPeer(route.sourceName());
         List<Source> orderedSources = sources.listSources(sender, route.admittedNames());
-        if (pathBackoff.getEndMillis() <= now && orderedSources.stream().noneMatch(this::precedesPathSearch)) {
+        // The searches of a server that cannot store the file would displace those of the other servers.
+        if (now - storageFailureMillis >= MAX_PATH_SEARCH_INTERVAL_MILLIS
+                && pathBackoff.getEndMillis() <= now
+                && orderedSources.stream().noneMatch(this::precedesPathSearch)) {
             startPathSearch();
         }
         for (Source source : orderedSources) {
@@ -263,12 +271,13 @@ final class SourceSearch {
         attempt.phase = Phase.IDLE;
         attempt.pending = reply.status() == MediaMessage.Status.PENDING && attempt.hopLimit > 0;
         if (attempt.pending) {
-            if (wasPending && reply.progress() != attempt.progress) {
+            // A member's number starts again with each of its fetches, which is no progress.
+            if (wasPending && reply.progress() > attempt.progress) {
                 lastProgressMillis = context.getNow();
                 // An increment would circulate for ever among servers that wait for each other.
                 progress = Math.max(progress, Math.min(reply.progress(), MAX_REPORTED_PROGRESS));
             }
-            attempt.progress = reply.progress();
+            attempt.progress = Math.max(attempt.progress, reply.progress());
             return completedFuture(null);
         }
         try {
@@ -300,6 +309,7 @@ final class SourceSearch {
                     return context.transfers()
                             .transferFile(link, reference, manifest)
                             .exceptionally(failure -> {
+                                storageFailureMillis = context.getNow();
                                 storageFailureListener.accept(failure);
                                 return false;
                             });

@@ -48,7 +48,7 @@ public sealed interface MediaMessage {
     /**
      * The answer to a request.
      *
-     * @param progress with {@link Status#PENDING}, a number that changes while the sender advances toward this file
+     * @param progress with {@link Status#PENDING}, a number that grows while the sender advances toward this file
      * @param bytes with {@link Status#AVAILABLE}, the manifest or the range
      */
     record Reply(int requestId, Status status, long progress, byte[] bytes) implements MediaMessage {

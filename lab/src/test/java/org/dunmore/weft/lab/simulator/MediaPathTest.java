@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -21,6 +22,8 @@ import org.dunmore.weft.federation.wire.MediaMessage.Status;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
@@ -36,8 +39,9 @@ class MediaPathTest {
     private Fixture fixture;
 
     /** Only the pairs of a random tree are connected. The uploader may have left, and the reader may have asked in an outage. */
-    @CartesianTest
-    void fileArrivesDespiteRandomCutsFullDisksAndDepartures(@IntRangeSource(from = 0, to = 40) int seed) {
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void fileArrivesDespiteRandomCutsFullDisksAndDepartures(int seed) {
         Random random = new Random(seed * 7919L);
         startServers(seed, random.ints(3 + random.nextInt(4), 0, 1 + seed % 3).toArray());
         List<SimulatedServer> servers = new ArrayList<>(simulation.getServers());
@@ -71,6 +75,9 @@ class MediaPathTest {
                 elapsedMillis < DOWNLOAD_TIMEOUT_MILLIS && !files.get(reader).hasFile(id);
                 elapsedMillis += OTHER_DOWNLOAD_INTERVAL_MILLIS) {
             var _ = openFile(reader, id, 0);
+            if (seed % 2 == 1) {
+                var _ = openFile(servers.getFirst(), id, 0);
+            }
             MediaId otherId = shareFile(reader);
             simulation.runFor(OTHER_DOWNLOAD_INTERVAL_MILLIS);
             servers.forEach(server -> {
@@ -142,6 +149,11 @@ class MediaPathTest {
         assertThat(progressByServer.values())
                 .isNotEmpty()
                 .allSatisfy(values -> assertThat(values).containsOnly(values.getFirst()));
+    }
+
+    /** With seed 90, two servers with full disks lie between the uploader and the reader. */
+    static IntStream listSeeds() {
+        return IntStream.concat(IntStream.range(0, 40), IntStream.of(90));
     }
 
     /** Starts one server for each element of {@code siteIndexes}. */
