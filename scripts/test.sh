@@ -5,7 +5,7 @@ shopt -s nullglob
 cd "$(dirname "$(readlink -f "$0")")/.."
 
 # Ends a stage that hangs. With fewer than 8 cores, the stages that run together wait for CPU time.
-STAGE_TIMEOUT_SECONDS=$(($(nproc) < 8 ? 3600 : 1200))
+STAGE_TIMEOUT_SECONDS=$(($(nproc) < 8 ? 3600 : 1800))
 OUTPUT_DIRECTORY=build/test
 # A stage can keep about four cores busy, but spends much of its time in waits.
 MAX_PARALLEL_STAGES=$(($(nproc) / 4 + 3))
