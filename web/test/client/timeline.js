@@ -233,23 +233,28 @@ test("after a future timestamp of an event without a row, the server orders the 
   const roomId = await reader.createRoom("Skew", writer);
   const page = await pages.openRoom(reader, "Skew");
   // The servers share a clock, so the response is given the timestamp that a fast clock would produce.
-  await page.route(/\/sync\?/, async (route) => {
-    const response = await route.fetch().catch(() => undefined);
-    if (!response) return;
-    const json = await response.json();
-    for (const event of json.rooms?.join?.[roomId]?.timeline?.events ?? []) {
-      if (event.type === "org.example.reading") event.origin_server_ts += 3_600_000;
-    }
-    await route.fulfill({ response, json });
-  });
+  await page.evaluate((id) => {
+    const readJson = Response.prototype.json;
+    window.loadedBodies = [];
+    Response.prototype.json = async function () {
+      const json = await readJson.call(this);
+      for (const event of json.rooms?.join?.[id]?.timeline?.events ?? []) {
+        if (event.type === "org.example.reading") event.origin_server_ts += 3_600_000;
+      }
+      // Unlike the list of unread messages, a window has member events.
+      if (json.chunk?.some((event) => event.type === "m.room.member"))
+        window.loadedBodies.push(...json.chunk.map((event) => event.content.body));
+      return json;
+    };
+  }, roomId);
   for (const text of ["first", "second"]) {
     await writer.sendText(roomId, text);
     await waitUntilOnScreen(page, text);
   }
   await writer.callApi("PUT", `/rooms/${roomId}/send/org.example.reading/skewed`, {});
-  const isWindowResponse = async (response) =>
-    /\/messages\?dir=b/.test(response.url()) && (await response.text()).includes("possibly concurrent");
-  await Promise.all([page.waitForResponse(isWindowResponse), writer.sendText(roomId, "possibly concurrent")]);
+  await writer.sendText(roomId, "possibly concurrent");
+  await waitUntil("the window is loaded again", () =>
+    page.evaluate(() => window.loadedBodies.includes("possibly concurrent")),
+  );
   await waitUntilOnScreen(page, "possibly concurrent");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
