@@ -12,6 +12,8 @@ Events, keys, frontiers and the arrays of a resolution were all in the heap, and
 - The pages are derived at each start, as the objects were. So no format changes, nothing is migrated, and a read writes nothing to the store. A table of pages in the store would have needed all three.
 - A `StateEvent` is decoded on demand and refers to no other. States, and lists of events, hold indexes.
 - The views read bans from the state, and one key's history from a list that runs through the records.
+- A seal in force took about 700 bytes in its room's view. The view now reads seals from the state through a cache of 32 KiB a room, and their sweeps from the store.
+  A change of one seal no longer visits all others. `ProvisionalSeals` keeps indexes instead of decoded events. This part was not run on real servers.
 
 Real servers found what the tests had missed, because those measure only retained heap. The state digest, and the search for reopening joins at each start, held every decoded event at once.
 Scans also spent most of their time collecting events that the cache had kept alive, so a full cache now admits one value in 32.
@@ -34,19 +36,20 @@ During those loads, a send to another room on the peer took at most 0.13 s.
 
 ## Tests
 
-`StateMemoryTest`, `PagedCollectionsTest` and `TemporarySwapFileTest`. `StateGraphPropertyTest` compares with the reference under a cache of 512 bytes in half of its runs.
+`StateMemoryTest`, `TemporaryHeapTest` (the digest and the search, in a process with a full heap), `PagedCollectionsTest` and `TemporarySwapFileTest`. `StateGraphPropertyTest` compares with the reference under a cache of 512 bytes in half of its runs.
 
 ## Cost
 
 - `StateBenchmark` with the C1 compiler takes 1.2 to 2 times as long, with equal digests. The work counter charges for decoding and page transfers, but not for that slowdown.
 - A task that reads a whole state beyond the caches takes a few microseconds a key, and is not sliced. A first `/sync` after a start took 5.8 s for 240,000 keys at `-Xmx80m`, sampled with `jstack`; d310361 took 1.6 s for 400,000 at `-Xmx512m`.
+- In a room that has had a seal, each shown event costs two lookups in the paged state keys.
 - The swap file takes about 120 bytes an event, and more for keys. On a full disk the pages stay in the heap.
 
 ## Still open
 
 The heap is far smaller, but not constant. [limits.md](../docs/limits.md#not-limited) lists what still grows.
 
-- A seal in force takes about 700 bytes in its room's view (`StateMemoryTest.viewsOfAPeerTakeAFewBytesForEachSealedUser`, expected to fail). Every shown event is checked against those, and `Retractions` iterates over all.
+- A provisional seal takes about 40 bytes in `ProvisionalSeals`, and about 150 on a server that may lift it (both estimated). `AutoSealPolicy` visits all of them after each change of the state.
 - Rooms, branches, undelivered invites and removals, one resolution's conflicted events, and the repair of a lost revocation in a key with a long history. None of these was measured.
 
 A limit that stops fetching a room when the heap is low would cover them all. It was not built: it would split an honest room on a busy server, and valid events are never refused.

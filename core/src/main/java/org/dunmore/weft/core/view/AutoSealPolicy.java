@@ -140,7 +140,7 @@ public final class AutoSealPolicy {
         Batch scanEvents() {
             scanStateEvents();
             if (hasSealEvent && provisionalSeals.updateSeals()) {
-                provisionalSeals.listSeals().forEach(this::watchSeal);
+                provisionalSeals.streamSeals().forEach(this::watchSeal);
             }
             if (!hasLocalModeration && suspicions.isEmpty()) {
                 scannedLength = room.getLength();

@@ -1,11 +1,12 @@
 package org.dunmore.weft.core.view;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ProvisionalSeals {
     private final Room room;
     private final Predicate<String> localUserFilter;
-    private final Map<String, Seal> sealsByUser = new TreeMap<>();
+    private final Int2ObjectMap<Entry> entriesByEventIndex = new Int2ObjectOpenHashMap<>();
     private RoomState state = RoomState.EMPTY;
     private int frontier = -1;
 
@@ -30,6 +31,9 @@ final class ProvisionalSeals {
 
     /** @param liftCount how many lifts of the user's seal lie between {@code change} and this seal */
     record Seal(String userId, StateEvent change, int liftCount) {}
+
+    /** A {@link Seal} without decoded events, because a moderator can send any number of seals. */
+    private record Entry(int changeIndex, int liftCount) {}
 
     ProvisionalSeals(Room room, Predicate<String> localUserFilter) {
         this.room = room;
@@ -45,25 +49,39 @@ final class ProvisionalSeals {
         RoomState oldState = state;
         state = room.getCurrentState();
         state.forEachDifference(oldState, (oldEvent, newEvent) -> {
-            StateEvent event = newEvent != null ? newEvent : oldEvent;
-            if (event != null
-                    && event.getType().equals(EventTypes.SEAL)
-                    && event.getStateKey().startsWith(StateChange.USER_SEAL_PREFIX)) {
-                sealsByUser.compute(
-                        event.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length()),
-                        (userId, _) -> newEvent == null ? null : readSeal(userId, newEvent));
+            if (oldEvent != null) {
+                entriesByEventIndex.remove(oldEvent.getIndex());
+            }
+            if (newEvent != null
+                    && newEvent.getType().equals(EventTypes.SEAL)
+                    && newEvent.getStateKey().startsWith(StateChange.USER_SEAL_PREFIX)) {
+                addIfProvisional(newEvent);
             }
         });
         return true;
     }
 
-    List<Seal> listSeals() {
-        return List.copyOf(sealsByUser.values());
+    Stream<Seal> streamSeals() {
+        return entriesByEventIndex
+                .keySet()
+                .intStream()
+                .sorted()
+                .mapToObj(index -> decodeSeal(room.getStateGraph().getEvent(index)));
     }
 
     @Nullable
     Seal findSeal(String userId) {
-        return sealsByUser.get(userId);
+        StateEvent event = state.get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + userId);
+        return event == null || !entriesByEventIndex.containsKey(event.getIndex()) ? null : decodeSeal(event);
+    }
+
+    private Seal decodeSeal(StateEvent event) {
+        Entry entry = entriesByEventIndex.get(event.getIndex());
+        return new Seal(getUserId(event), room.getStateGraph().getEvent(entry.changeIndex), entry.liftCount);
+    }
+
+    private static String getUserId(StateEvent event) {
+        return event.getStateKey().substring(StateChange.USER_SEAL_PREFIX.length());
     }
 
     /**
@@ -103,13 +121,13 @@ final class ProvisionalSeals {
                 .orElse(null);
     }
 
-    private @Nullable Seal readSeal(String userId, StateEvent event) {
-        if (localUserFilter.test(userId) || !AutomaticSeals.isProvisional(room, event)) {
-            return null;
+    private void addIfProvisional(StateEvent event) {
+        if (localUserFilter.test(getUserId(event)) || !AutomaticSeals.isProvisional(room, event)) {
+            return;
         }
         StateEvent change = Seals.findIgnoredEvent(room, event);
         if (change == null || !change.getSender().equals(event.getSender())) {
-            return null;
+            return;
         }
         int liftCount = 0;
         for (StateEvent earlier = event.getReplacedEvent();
@@ -117,6 +135,6 @@ final class ProvisionalSeals {
                 earlier = earlier.getReplacedEvent()) {
             liftCount += Seals.isInForce(room, earlier) ? 0 : 1;
         }
-        return new Seal(userId, change, liftCount);
+        entriesByEventIndex.put(event.getIndex(), new Entry(change.getIndex(), liftCount));
     }
 }

@@ -4,12 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventTypes;
@@ -19,6 +15,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.OmittedEvents.Omission;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This server's append-only list of events that it may have shown in full, and that a state change has since made void
@@ -30,6 +27,7 @@ public final class Retractions {
     private static final int REVIEW_SLICE_COUNT = 128;
     private static final int LIFT_SLICE_COUNT = 1024;
     private static final int NO_REVIEW = -1;
+    private static final int NO_OPEN_SWEEP = Integer.MAX_VALUE;
 
     private final KeyValueStore store;
     private final Room room;
@@ -38,10 +36,12 @@ public final class Retractions {
     private final Redactions redactions;
     private final OmittedEvents omittedEvents;
 
-    /** For the position of each seal in force, the range of the log that is still to be searched. */
-    private final Map<Integer, Sweep> sweeps = new TreeMap<>();
+    /** The sweeps of all seals before this position are complete. */
+    private int openSweepPosition;
 
-    private boolean hasOpenSweeps = true;
+    /** The seals that had a sweep before this view existed, and have not been found in the current state. */
+    private BitSet uncheckedSweepPositions = new BitSet(0);
+
     private boolean isLiftPending = true;
     private int count;
 
@@ -68,8 +68,16 @@ public final class Retractions {
         }
     }
 
-    /** @param shownLength no event from this position on was shown before the seal took effect */
-    private record Sweep(int nextPosition, int endPosition, int shownLength) {}
+    /**
+     * The range of the log that is still to be searched for one seal. The store has one for each seal in force.
+     *
+     * @param shownLength no event from this position on was shown before the seal took effect
+     */
+    private record Sweep(int nextPosition, int endPosition, int shownLength) {
+        boolean isOpen() {
+            return nextPosition < endPosition;
+        }
+    }
 
     Retractions(KeyValueStore store, Room room, Ancestry ancestry, Seals seals, Redactions redactions) {
         this.store = store;
@@ -79,12 +87,8 @@ public final class Retractions {
         this.redactions = redactions;
         omittedEvents = new OmittedEvents(store, room.getNumber());
         count = readCount(store, room);
-        store.scanPrefix(Table.SEAL_SWEEPS.createKey(room.getNumber()), (key, value) -> {
-            ByteReader reader = new ByteReader(value);
-            int nextPosition = reader.readInt();
-            int endPosition = reader.readInt();
-            int shownLength = reader.getRemaining() > 0 ? reader.readInt() : endPosition;
-            sweeps.put(readLastPart(key), new Sweep(nextPosition, endPosition, shownLength));
+        store.scanPrefix(Table.SEAL_SWEEPS.createKey(room.getNumber()), (key, _) -> {
+            uncheckedSweepPositions.set(readLastPart(key));
             return true;
         });
     }
@@ -121,7 +125,7 @@ public final class Retractions {
 
     /** Returns whether {@link #searchSlice} has work to do. */
     public boolean isSearchPending() {
-        return isLiftPending || hasOpenSweeps || reviewScheduled || reviewPosition != NO_REVIEW;
+        return isLiftPending || openSweepPosition != NO_OPEN_SWEEP || reviewScheduled || reviewPosition != NO_REVIEW;
     }
 
     /** Continues the search for a few milliseconds. */
@@ -136,12 +140,8 @@ public final class Retractions {
         if (reviewPosition != NO_REVIEW) {
             reviewRedactions();
         }
-        if (hasOpenSweeps) {
-            Optional<Map.Entry<Integer, Sweep>> open = sweeps.entrySet().stream()
-                    .filter(entry -> entry.getValue().nextPosition < entry.getValue().endPosition)
-                    .findFirst();
-            open.ifPresent(entry -> continueSweep(entry.getKey(), entry.getValue()));
-            hasOpenSweeps = open.isPresent();
+        if (openSweepPosition != NO_OPEN_SWEEP) {
+            continueFirstOpenSweep();
         }
     }
 
@@ -166,7 +166,7 @@ public final class Retractions {
     void addOmittedEvent(StoredEvent event) {
         int sealPosition = isRetractable(event) ? seals.findProvisionalSealPosition(event) : -1;
         if (sealPosition >= 0) {
-            int shownLength = requireNonNull(sweeps.get(sealPosition)).shownLength;
+            int shownLength = requireNonNull(findSweep(sealPosition)).shownLength;
             omittedEvents.addIfAbsent(
                     new Omission(sealPosition, event.getPosition(), event.getPosition() < shownLength));
         }
@@ -178,22 +178,49 @@ public final class Retractions {
     }
 
     /**
-     * Starts a sweep for each new seal in force, and drops those that have left the current state.
+     * Drops the sweep of {@code oldSeal}, and starts one for {@code newSeal} if that is in force and has none.
      *
      * @param shownLength no event from this position on has been shown
      */
-    void updateSweeps(int shownLength) {
-        Set<Integer> lapsedPositions = new TreeSet<>(sweeps.keySet());
-        for (StateEvent seal : seals.getSeals()) {
-            if (!lapsedPositions.remove(seal.getPosition())) {
-                storeSweep(seal.getPosition(), new Sweep(0, room.getLength(), shownLength));
-                hasOpenSweeps = true;
-            }
+    void replaceSweep(@Nullable StateEvent oldSeal, @Nullable StateEvent newSeal, int shownLength) {
+        if (oldSeal != null && findSweep(oldSeal.getPosition()) != null) {
+            deleteSweep(oldSeal.getPosition());
         }
-        for (int position : lapsedPositions) {
-            sweeps.remove(position);
-            isLiftPending = true;
-            store.delete(Table.SEAL_SWEEPS.createKey(room.getNumber(), position));
+        if (newSeal == null) {
+            return;
+        }
+        uncheckedSweepPositions.clear(newSeal.getPosition());
+        if (findSweep(newSeal.getPosition()) == null && Seals.isInForce(room, newSeal)) {
+            storeSweep(newSeal.getPosition(), new Sweep(0, room.getLength(), shownLength));
+            openSweepPosition = Math.min(openSweepPosition, newSeal.getPosition());
+        }
+    }
+
+    /** Drops the sweeps of the seals that left the current state while the room had no view. Call it after the first
+     * {@link #replaceSweep} of every seal in that state. */
+    void deleteLapsedSweeps() {
+        uncheckedSweepPositions.stream().forEach(this::deleteSweep);
+        uncheckedSweepPositions = new BitSet(0);
+    }
+
+    private void continueFirstOpenSweep() {
+        IntList positions = new IntArrayList();
+        store.scan(
+                Table.SEAL_SWEEPS.createKey(room.getNumber(), openSweepPosition),
+                Table.SEAL_SWEEPS.createKey(room.getNumber() + 1),
+                (key, value) -> positions.add(readLastPart(key))
+                        && !decodeSweep(value).isOpen()
+                        && positions.size() < SWEEP_SLICE_COUNT);
+        if (positions.isEmpty()) {
+            openSweepPosition = NO_OPEN_SWEEP;
+            return;
+        }
+        openSweepPosition = positions.getInt(positions.size() - 1);
+        Sweep sweep = requireNonNull(findSweep(openSweepPosition));
+        if (sweep.isOpen()) {
+            continueSweep(openSweepPosition, sweep);
+        } else if (positions.size() < SWEEP_SLICE_COUNT) {
+            openSweepPosition = NO_OPEN_SWEEP;
         }
     }
 
@@ -221,7 +248,7 @@ public final class Retractions {
     /** An omission is removed as it is listed, so further lifts of the same seal list nothing. */
     private void listLiftedEvents() {
         List<Omission> omissions =
-                omittedEvents.takeOmissions(sealPosition -> !sweeps.containsKey(sealPosition), LIFT_SLICE_COUNT);
+                omittedEvents.takeOmissions(sealPosition -> findSweep(sealPosition) == null, LIFT_SLICE_COUNT);
         isLiftPending = !omissions.isEmpty();
         for (Omission omission : omissions) {
             int position = omission.eventPosition();
@@ -263,8 +290,24 @@ public final class Retractions {
         store.put(Table.RETRACTIONS.createKey(room.getNumber(), count++), writer.toByteArray());
     }
 
+    private @Nullable Sweep findSweep(int sealPosition) {
+        byte[] value = store.get(Table.SEAL_SWEEPS.createKey(room.getNumber(), sealPosition));
+        return value == null ? null : decodeSweep(value);
+    }
+
+    private static Sweep decodeSweep(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        int nextPosition = reader.readInt();
+        int endPosition = reader.readInt();
+        return new Sweep(nextPosition, endPosition, reader.getRemaining() > 0 ? reader.readInt() : endPosition);
+    }
+
+    private void deleteSweep(int sealPosition) {
+        isLiftPending = true;
+        store.delete(Table.SEAL_SWEEPS.createKey(room.getNumber(), sealPosition));
+    }
+
     private void storeSweep(int sealPosition, Sweep sweep) {
-        sweeps.put(sealPosition, sweep);
         store.put(
                 Table.SEAL_SWEEPS.createKey(room.getNumber(), sealPosition),
                 new ByteWriter()

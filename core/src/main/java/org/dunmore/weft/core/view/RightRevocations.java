@@ -60,7 +60,9 @@ public final class RightRevocations {
     /** The indexes in a branch of the events that are known not to demote a user, which later searches skip. */
     private final Map<BranchQuery, BitSet> nonDemotions = new HashMap<>();
 
+    /** Omits seals, which revoke no right to grant. */
     private final BranchIndex allCandidates;
+
     private final NewestGrants newestGrants;
     private final RepairEvents repairEvents;
     private final Promotions promotions;
@@ -343,7 +345,9 @@ public final class RightRevocations {
         for (; indexedCount < graph.getCommittedEventCount(); indexedCount++) {
             StateEvent event = graph.getEvent(indexedCount);
             if (isCandidate(event)) {
-                allCandidates.addEvent(event);
+                if (!event.getType().equals(EventTypes.SEAL)) {
+                    allCandidates.addEvent(event);
+                }
                 BranchIndex index = candidates.get(new Key(event.getType(), event.getStateKey()));
                 if (index != null) {
                     index.addEvent(event);

@@ -228,18 +228,18 @@ public final class RoomView {
             return;
         }
         RoomState oldState = state;
-        int oldVersion = ruleVersion;
         state = room.getCurrentState();
         state.forEachDifference(oldState, (oldEvent, newEvent) -> {
             StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
             if (changed.getType().equals(EventTypes.SEAL)) {
-                seals.updateSeal(changed.getStateKey(), newEvent);
+                seals.setState(state);
+                retractions.replaceSweep(oldEvent, newEvent, oldShownLength);
                 ruleVersion++;
             }
         });
         retractions.scheduleReview();
-        if (ruleVersion != oldVersion || frontier == StateGraph.EMPTY_FRONTIER) {
-            retractions.updateSweeps(oldShownLength);
+        if (frontier == StateGraph.EMPTY_FRONTIER) {
+            retractions.deleteLapsedSweeps();
         }
         frontier = room.getCurrentFrontier();
     }

@@ -2,22 +2,21 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 
-/** The seals that are in force in a room's current state. */
+/** The seals that are in force in a room's current state. They are read from the state, and take no heap. */
 public final class Seals {
     /** The content property that must be {@code true} for a seal to be in force. */
     public static final String SEALED = "sealed";
@@ -25,12 +24,19 @@ public final class Seals {
     /** The content property that names a state event. The seal spares the events that have that one in their past. */
     static final String IGNORED_EVENT = "ignored_event";
 
-    private record Seal(StateEvent event, @Nullable StateEvent ignoredEvent, boolean isProvisional) {}
+    private static final int MAX_CACHE_BYTES = 32 << 10;
+    private static final int CONTENT_BYTES = 24;
+
+    /** @param ignoredIndex the index of the ignored event in the state graph, or -1 */
+    private record Content(boolean isInForce, int ignoredIndex, boolean isProvisional) {}
 
     private final Room room;
     private final Ancestry ancestry;
     private final RightRevocations revocations;
-    private final Map<String, Seal> sealsByStateKey = new TreeMap<>();
+    private final SizedCache<Content> contents = new SizedCache<>(MAX_CACHE_BYTES, _ -> CONTENT_BYTES);
+
+    /** A state with the current seal events. It is empty until the room's first one. */
+    private RoomState state = RoomState.EMPTY;
 
     Seals(Room room, Ancestry ancestry, RightRevocations revocations) {
         this.room = room;
@@ -44,39 +50,48 @@ public final class Seals {
                 .booleanValue(false);
     }
 
-    /** Records that the current state now has {@code seal} at {@code stateKey}. */
-    void updateSeal(String stateKey, @Nullable StateEvent seal) {
-        if (seal != null && isInForce(room, seal)) {
-            sealsByStateKey.put(
-                    stateKey, new Seal(seal, findIgnoredEvent(room, seal), AutomaticSeals.isProvisional(room, seal)));
-        } else {
-            sealsByStateKey.remove(stateKey);
-        }
+    /** Records that the current state is {@code newState}, which differs from the previous one in a seal event. */
+    void setState(RoomState newState) {
+        state = newState;
     }
 
     /** Returns the position of the provisional seal of its sender that makes {@code event} void, or -1. */
     int findProvisionalSealPosition(StoredEvent event) {
-        Seal seal = sealsByStateKey.get(StateChange.USER_SEAL_PREFIX + event.getSender());
-        return seal != null && seal.isProvisional && voidsEvent(seal, event) ? seal.event.getPosition() : -1;
+        StateEvent seal = state.get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
+        return seal != null && getContent(seal).isProvisional && voidsEvent(seal, event) ? seal.getPosition() : -1;
     }
 
-    private boolean voidsEvent(Seal seal, StoredEvent event) {
-        return !isSpared(event, seal.ignoredEvent) && !ancestry.isInPast(room, event, seal.event.getPosition());
+    private Content getContent(StateEvent seal) {
+        Content content = contents.get(room.getNumber(), seal.getPosition());
+        if (content == null) {
+            StateEvent ignoredEvent = findIgnoredEvent(room, seal);
+            content = new Content(
+                    isInForce(room, seal),
+                    ignoredEvent == null ? -1 : ignoredEvent.getIndex(),
+                    AutomaticSeals.isProvisional(room, seal));
+            contents.put(room.getNumber(), seal.getPosition(), content);
+        }
+        return content;
     }
 
-    Collection<StateEvent> getSeals() {
-        return sealsByStateKey.values().stream().map(Seal::event).toList();
+    private boolean voidsEvent(StateEvent seal, StoredEvent event) {
+        Content content = getContent(seal);
+        StateEvent ignoredEvent =
+                content.ignoredIndex < 0 ? null : room.getStateGraph().getEvent(content.ignoredIndex);
+        return content.isInForce
+                && !isSpared(event, ignoredEvent)
+                && !ancestry.isInPast(room, event, seal.getPosition());
     }
 
     boolean isVoid(StoredEvent event, String sender) {
-        return !sealsByStateKey.isEmpty() && isVoid(event, sender, _ -> true);
+        return state.size() > 0 && isVoid(event, sender, _ -> true);
     }
 
     /** Returns whether a seal that {@code sealFilter} accepts makes {@code event} void. */
     boolean isVoid(StoredEvent event, String sender, Predicate<StateEvent> sealFilter) {
         for (String stateKey : listSealKeys(sender)) {
-            Seal seal = sealsByStateKey.get(stateKey);
-            if (seal != null && sealFilter.test(seal.event) && voidsEvent(seal, event)) {
+            StateEvent seal = state.get(EventTypes.SEAL, stateKey);
+            if (seal != null && sealFilter.test(seal) && voidsEvent(seal, event)) {
                 return true;
             }
         }
@@ -114,7 +129,10 @@ public final class Seals {
     }
 
     boolean namesSender(String sender) {
-        return !sealsByStateKey.isEmpty() && listSealKeys(sender).stream().anyMatch(sealsByStateKey::containsKey);
+        return state.size() > 0
+                && listSealKeys(sender).stream()
+                        .map(stateKey -> state.get(EventTypes.SEAL, stateKey))
+                        .anyMatch(seal -> seal != null && getContent(seal).isInForce);
     }
 
     private static List<String> listSealKeys(String sender) {

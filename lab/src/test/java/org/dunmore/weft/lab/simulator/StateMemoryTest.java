@@ -19,7 +19,6 @@ import org.dunmore.weft.core.view.ViewRegistry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's valid state events must not fill the heap of the servers that store them. */
 class StateMemoryTest {
@@ -87,7 +86,6 @@ class StateMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("a room's view keeps each seal that is in force")
     void viewsOfAPeerTakeAFewBytesForEachSealedUser() {
         assertSmallViews(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX, "{\"sealed\":true}");
     }
