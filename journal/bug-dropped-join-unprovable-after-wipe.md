@@ -10,6 +10,7 @@ An origin also [signs its own events again](bug-restored-reopener-splits-room.md
 **Test.** `WipedRemoverTest`, which replaces the key too.
 
 **Cost.** At each power event, 64 bytes and one verification for each chain that has grown since the last one.
-Signatures are not kept at the leave of a user whose server stays. If such a leave drops an invitee's join, which is a [known fault](../docs/resolution.md#known-faults), only its origin can prove that.
+The same holds at each leave in a room of version 12 that is not public, because there a leave can [drop an invitee's join](../docs/resolution.md#known-faults). In a public room leaves are too frequent for that, and no join needs an invite.
 
-**Open.** Two cases of `WipedRemoverTest` are expected to fail, both after a change of that origin's key: such a leave, and a join rule that arrived in a pack of d310361.
+**Open.** `serverLearnsOfAJoinRuleFromAPackOfAnEarlierRelease` is expected to fail. The pack omitted the signature, and the disk and key that could supply it are lost, so no server holds a proof for that event alone.
+The next signature of the chain would prove it, but only with later events that the dropped server may not read. Accepting the members' word would let a hostile one remove a server.

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
@@ -187,8 +188,8 @@ public final class RoomServers {
     }
 
     /**
-     * Returns whether {@code event} is a power event, which can drop a concurrent join, or the leave of a server that was not
-     * joined at the last count. It resolves no state.
+     * Returns whether {@code event} is a power event, which can drop a concurrent join, a leave that can drop the join of
+     * an invitee, or the leave of a server that was not joined at the last count. It resolves no state.
      */
     boolean mayBeRemoval(StoredEvent event) {
         EventBody body = event.getBody();
@@ -197,6 +198,7 @@ public final class RoomServers {
                     && (body.type().equals(EventTypes.JOIN_RULES) || body.type().equals(EventTypes.POWER_LEVELS));
         }
         if (body.sender().equals(body.stateKey())
+                && !canLeaveDropJoin()
                 && joinedCounts.containsKey(Identifiers.getServerName(body.sender()))) {
             return false;
         }
@@ -204,6 +206,12 @@ public final class RoomServers {
         Membership membership = Membership.parse(
                 content == null ? "" : content.path("membership").stringValue(""));
         return membership == Membership.LEAVE || membership == Membership.BAN;
+    }
+
+    /** A leave cancels its user's concurrent invites only in version 12, and a join of a public room needs none. */
+    private boolean canLeaveDropJoin() {
+        return room.getStateGraph().getRoomVersion() == RoomVersion.MATRIX_12
+                && !countedState.getJoinRule().equals("public");
     }
 
     static boolean hasJoinedUser(RoomState state, String serverName) {
