@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
@@ -41,7 +42,7 @@ public final class OwnEventDelivery {
 
     /**
      * All required receipts of a leave may come from hostile members, which can connect first. So one more random member
-     * is asked in each interval, and those offers stand for the duration, or until this server stops.
+     * is asked in each interval, and those offers stand for the duration. A restart chooses the members again.
      */
     private static final long AUDIT_INTERVAL_MILLIS = 10_000;
 
@@ -61,7 +62,8 @@ public final class OwnEventDelivery {
     /** A recipient that lacks one offered event fetches all that it lacks. */
     private static final int MAX_OFFERED_TIPS = 16;
 
-    /** The stored value for a delivered join. For a leave it is the digest of the delivered events' IDs. */
+    /** The stored value for a delivered join. For a leave it is the digest of the delivered events' IDs, and then
+     * the wall-clock time at which the audit ends, unless it has ended. */
     private static final byte[] JOIN_DELIVERED_VALUE = {1};
 
     private final NodeContext context;
@@ -89,7 +91,7 @@ public final class OwnEventDelivery {
         Task task = new Task(replica);
         byte[] storedValue = context.store().get(task.getKey());
         if (!task.eventIds.isEmpty() && !Arrays.equals(storedValue, task.computeDeliveredValue())) {
-            if (storedValue != null) {
+            if (storedValue != null && !task.resumeAudit(storedValue)) {
                 context.store().delete(task.getKey());
             }
             tasks.put(task.roomId, task);
@@ -173,6 +175,20 @@ public final class OwnEventDelivery {
                             new ByteWriter().writeList(eventIds, EventId::write).toByteArray());
         }
 
+        /** Returns false unless {@code storedValue} records an unfinished audit of this task's events. */
+        boolean resumeAudit(byte[] storedValue) {
+            byte[] digest = computeDeliveredValue();
+            if (storedValue.length != digest.length + Long.BYTES
+                    || !Arrays.equals(storedValue, 0, digest.length, digest, 0, digest.length)) {
+                return false;
+            }
+            long endWallMillis = new ByteReader(storedValue, digest.length, storedValue.length).readLong();
+            isCompletionStored = true;
+            auditEndMillis = context.scheduler().getNow()
+                    + Math.min(endWallMillis - context.scheduler().getWallMillis(), AUDIT_DURATION_MILLIS);
+            return true;
+        }
+
         void cancelTask() {
             tasks.remove(roomId);
             retainRecipients(Set.of());
@@ -203,11 +219,19 @@ public final class OwnEventDelivery {
             candidates.removeAll(holders);
             retainRecipients(candidates);
             long elapsedMillis = context.scheduler().getNow() - startMillis;
-            if (holders.size() >= REQUIRED_RECEIPT_COUNT || (candidates.isEmpty() && !holders.isEmpty())) {
+            if (isCompletionStored
+                    || holders.size() >= REQUIRED_RECEIPT_COUNT
+                    || (candidates.isEmpty() && !holders.isEmpty())) {
                 if (!isCompletionStored) {
                     isCompletionStored = true;
                     auditEndMillis = context.scheduler().getNow() + AUDIT_DURATION_MILLIS;
-                    context.store().put(getKey(), computeDeliveredValue());
+                    context.store()
+                            .put(
+                                    getKey(),
+                                    new ByteWriter()
+                                            .writeBytes(computeDeliveredValue())
+                                            .writeLong(context.scheduler().getWallMillis() + AUDIT_DURATION_MILLIS)
+                                            .toByteArray());
                 }
                 auditMembers(candidates);
             } else if (elapsedMillis < 0) {
@@ -227,6 +251,7 @@ public final class OwnEventDelivery {
                     .filter(member -> auditedCount < MAX_AUDITED_MEMBERS && !offersByRecipient.containsKey(member))
                     .toList();
             if (joined || now >= auditEndMillis || (unused.isEmpty() && offersByRecipient.isEmpty())) {
+                context.store().put(getKey(), computeDeliveredValue());
                 cancelTask();
                 return;
             }
@@ -291,7 +316,7 @@ public final class OwnEventDelivery {
         }
 
         private Priority getPriority() {
-            if (holders.isEmpty()) {
+            if (holders.isEmpty() && !isCompletionStored) {
                 return Priority.URGENT;
             }
             return joined ? Priority.BACKGROUND : Priority.NORMAL;

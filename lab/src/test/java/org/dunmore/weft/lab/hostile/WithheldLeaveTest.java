@@ -9,7 +9,6 @@ import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WithheldLeaveTest {
     private static final int LEAVING_INDEX = 3;
@@ -32,8 +31,6 @@ class WithheldLeaveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "the offers that follow three receipts end at a restart, and a metered server with an address dials nobody then")
     void lastEventsReachAnHonestMemberAfterARestart() {
         assertLeaveArrives(List.of(1, 4, 5), false, true);
     }
