@@ -204,9 +204,7 @@ test("a ban and an unban of a moderator in a split keep the other side's promoti
   assert.equal(await moderateDuringPromotion(context, "Split ban", ["Ban", "Unban"]), 50);
 });
 
-test("a kick of a moderator in a split keeps the other side's promotion", {
-  todo: "the kick's demotion replaces concurrent power levels",
-}, async (context) => {
+test("a kick of a moderator in a split keeps the other side's promotion", async (context) => {
   assert.equal(await moderateDuringPromotion(context, "Split kick", ["Kick"]), 50);
 });
 

@@ -170,7 +170,7 @@ export const ENGLISH = {
   kickEndsRights: "This also ends their moderator rights.",
   rightsInSplit:
     "A server of this room is unreachable. A change of rights now can undo promotions on its side, and what the promoted people did. A ban does not.",
-  unbanKeepsRights: "They will be a moderator again if they return. Demote them when all servers are reachable.",
+  splitKeepsRights: "They will be a moderator again if they return. Demote them when all servers are reachable.",
   kickKeepsRights: "They will be a moderator again if they return. You cannot change that.",
   ban: "Ban",
   confirmBan:

@@ -180,7 +180,7 @@ export const FRENCH = {
   kickEndsRights: "Cela met aussi fin à ses droits de modération.",
   rightsInSplit:
     "Un serveur de ce salon est injoignable. Modifier des droits maintenant peut annuler les promotions faites de son côté, et les actions des personnes promues. Un bannissement n’a pas cet effet.",
-  unbanKeepsRights:
+  splitKeepsRights:
     "Cette personne retrouvera ses droits de modération si elle revient. Retirez-lui le rôle quand tous les serveurs seront joignables.",
   kickKeepsRights: "Cette personne retrouvera ses droits de modération si elle revient. Vous ne pouvez pas l’empêcher.",
   ban: "Bannir",

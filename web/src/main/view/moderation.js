@@ -32,15 +32,16 @@ export function renderUserActions(room, userId) {
   const splitWarning = isSplit ? getText("rightsInSplit") : "";
   /**
    * A power level outlasts a kick or a ban, and would apply again after a join. A banned user cannot join, so the unban demotes.
+   * In a split neither demotes, because that could undo the promotions of the other side.
    * @param {"kick" | "unban"} change
    * @returns {Pick<Confirmation, "warning" | "action">}
    */
   const createDemotingAction = (change) => {
     if (!isModerator) return { action: createAction(change) };
     if (!canSetPower) return { warning: getText("kickKeepsRights"), action: createAction(change) };
-    if (isSplit && change === "unban") return { warning: getText("unbanKeepsRights"), action: createAction(change) };
+    if (isSplit) return { warning: getText("splitKeepsRights"), action: createAction(change) };
     return {
-      warning: `${getText("kickEndsRights")} ${splitWarning}`,
+      warning: getText("kickEndsRights"),
       action: async (reason) => {
         await setModerator(room, userId, false);
         await changeMembership(room, change, userId, reason);
