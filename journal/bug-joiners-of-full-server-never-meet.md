@@ -16,3 +16,6 @@ which joiners of earlier releases understand too. It checks at the start and at 
 **Cost.** A room whose only reachable server is full cannot be joined: 502, with the cause. If the disk fills in the round trip between the history and the join, that joiner is as alone as if the server had stopped then (`FullDiskTest.joinersMeetAlthoughTheDiskFillsAfterTheirHistory`, expected to fail).
 
 **Release d310361.** It has the bug too.
+
+**Considered for the open case, and not built.** Only the full server knows both joiners, and its referrals reach only a server that fetches a history. It would need a new message that names the servers whose offers it could not store, and
+joiners would have to offer to servers that their state does not list. Offering a join to every connected peer instead would reveal the room's ID to servers outside it.
