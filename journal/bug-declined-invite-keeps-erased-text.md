@@ -10,4 +10,5 @@
 
 **Cost.** Such a server gets a notice for each erased event that does not follow the decline.
 
-**Open.** A server that writes no event gets no notice, as after a bundle for an invited user or a fetch that ends without a join. The members have no record of what it holds, and users can invite any number of names.
+**Open.** A server that writes no event gets no notice, as after a bundle for an invited user or a fetch that ends without a join. The members have no record of what it holds, and users can invite any number of names
+(`serverThatFetchesTheRoomWithoutAJoinGetsANotice`, expected to fail).

@@ -76,17 +76,36 @@ public final class JoinFetcher {
 
     private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 1;
 
+    /** The limit on the time that other joins' packs on the same connection add to the wait for an event. */
+    private static final long MAX_QUEUE_MILLIS = 900_000;
+
     /**
      * A running fetch. The room last grew, to {@code roomLength}, or the fetch began, at {@code lastEventMillis}. The
-     * source had then sent {@code byteCount}.
+     * source had then sent {@code byteCount}, and {@code otherByteCount} in other joins' large packs.
      */
-    private record Attempt(RoomLink link, int number, int roomLength, long lastEventMillis, long byteCount) {
+    private record Attempt(
+            RoomLink link, int number, int roomLength, long lastEventMillis, long byteCount, long otherByteCount) {
         Attempt(RoomLink link, int number, int roomLength, long now) {
-            this(link, number, roomLength, now, link.getState().getReceivedByteCount());
+            this(
+                    link,
+                    number,
+                    roomLength,
+                    now,
+                    link.getState().getReceivedByteCount(),
+                    link.getSubscription().getOtherJoinByteCount());
         }
 
         long getTransferMillis() {
-            return (link.getState().getReceivedByteCount() - byteCount) / SLOW_LINK_BYTES_PER_MILLISECOND;
+            return (link.getState().getReceivedByteCount() - byteCount) / SLOW_LINK_BYTES_PER_MILLISECOND
+                    + getQueueMillis();
+        }
+
+        /** A connection carries one large pack at a time. */
+        long getQueueMillis() {
+            return Math.clamp(
+                    (link.getSubscription().getOtherJoinByteCount() - otherByteCount) / SLOW_LINK_BYTES_PER_MILLISECOND,
+                    0,
+                    MAX_QUEUE_MILLIS);
         }
     }
 
@@ -482,7 +501,7 @@ public final class JoinFetcher {
                     && !anyForbidden
                     && attempt.getTransferMillis() > 0
                     && attempt.lastEventMillis - progressMillis < MAX_EVENT_TIMEOUT_MILLIS;
-            return keepsSource ? MAX_EVENT_TIMEOUT_MILLIS : eventTimeoutMillis;
+            return keepsSource ? MAX_EVENT_TIMEOUT_MILLIS + attempt.getQueueMillis() : eventTimeoutMillis;
         }
 
         /** Returns the connected named servers that have refused. */

@@ -86,6 +86,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     final int id;
     final LinkState link;
+
+    /** The bytes of the connection's large packs for joins that preceded this stream or belong to it. */
+    private long excludedJoinByteCount;
+
     final Listener listener;
     final Connection connection;
     final long openedMillis;
@@ -144,6 +148,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         lastChunkMillis = openedMillis;
         byteRate = new RateMeter(openedMillis);
         judge = new StreamJudge(local, link);
+        excludedJoinByteCount = buffers.getJoinByteCount(connection);
     }
 
     /** Returns how many bytes the source may send ahead of the import. */
@@ -335,6 +340,16 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return local.getNow();
         }
         return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, buffers.getLastBulkMillis(connection));
+    }
+
+    void recordJoinBytes(int byteCount) {
+        buffers.addJoinBytes(connection, byteCount);
+        excludedJoinByteCount += byteCount;
+    }
+
+    /** Returns the bytes of other joins' large packs on the connection since this stream began. */
+    long getOtherJoinByteCount() {
+        return buffers.getJoinByteCount(connection) - excludedJoinByteCount;
     }
 
     void recordDelay(int delayMillis) {

@@ -28,6 +28,7 @@ final class StreamBuffers {
     private static final class ConnectionState {
         boolean reassembling;
         long lastBulkMillis = Scheduler.DISTANT_PAST;
+        long joinByteCount;
         long lastCloseMillis = Scheduler.DISTANT_PAST;
         int lateBytes;
         boolean pingedSinceClose;
@@ -65,6 +66,15 @@ final class StreamBuffers {
 
     void recordBulkChunk(Connection connection) {
         getState(connection).lastBulkMillis = scheduler.getNow();
+    }
+
+    void addJoinBytes(Connection connection, int byteCount) {
+        getState(connection).joinByteCount += byteCount;
+    }
+
+    /** Returns the bytes of large packs that the connection has carried for joins. */
+    long getJoinByteCount(Connection connection) {
+        return getState(connection).joinByteCount;
     }
 
     /** Returns when the connection last carried part of a large pack or frame, behind which other rooms may have waited. */

@@ -24,6 +24,9 @@ final class HomeRelays {
     /** Once there is a home, only this many unreachable candidates that rank above it are probed. */
     private static final int MAX_PROBED_COUNT = 4;
 
+    /** A metered server can afford a lazy probe about every 15 s, so the probes of other sites take every second one. */
+    private static final long SITE_PROBE_INTERVAL_MILLIS = 25_000;
+
     private final NodeContext context;
     private final PeerManager peers;
     private final Map<String, RelayLink> links;
@@ -66,6 +69,22 @@ final class HomeRelays {
                                 peer.getAddresses(), context.settings().seeds()))
                         .toList(),
                 1);
+        if (registeredLinks.isEmpty()) {
+            prioritizeOtherSites(candidates);
+        }
+    }
+
+    /** A site's servers fail together, so the first of each site without an urgent probe precedes the other lazy ones. */
+    private void prioritizeOtherSites(List<Peer> candidates) {
+        Set<String> siteLabels = new HashSet<>();
+        candidates.stream().limit(HOME_COUNT).map(Peer::getSiteLabel).forEach(siteLabels::add);
+        List<Peer> firstCandidates = candidates.stream()
+                .filter(candidate -> siteLabels.add(candidate.getSiteLabel()))
+                .toList();
+        long dueMillis = context.scheduler().getNow() - SITE_PROBE_INTERVAL_MILLIS * firstCandidates.size();
+        firstCandidates.stream()
+                .filter(candidate -> candidate.isUnreachable() && candidate.getLastFailedAttemptMillis() <= dueMillis)
+                .forEach(peers.getPlanner()::prioritizePeer);
     }
 
     private void connectToFirst(List<Peer> candidates, int count) {

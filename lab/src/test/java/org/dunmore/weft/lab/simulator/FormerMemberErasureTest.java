@@ -12,6 +12,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures reach a server that has rejoined, declined or missed events, and need no unchanged top level. */
 class FormerMemberErasureTest {
@@ -73,6 +74,24 @@ class FormerMemberErasureTest {
         assertThat(isErased(DEPARTED, target)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail("no event shows the members that a server has fetched the room")
+    void serverThatFetchesTheRoomWithoutAJoinGetsANotice() {
+        setMembership(DEPARTED, DEPARTED, "leave");
+        EventId target = sendMessage(CREATOR);
+        simulation.awaitResult(fixture.getServer(DEPARTED)
+                .getNode()
+                .prepareJoin(
+                        fixture.roomId(),
+                        fixture.getUser(DEPARTED).id(),
+                        List.of(fixture.getServer(CREATOR).getName())));
+        simulation.runFor(SETTLE_MILLIS);
+
+        redactEvent(target);
+
+        assertThat(isErased(DEPARTED, target)).isTrue();
+    }
+
     /** 40 notices exceed the recipient's window. */
     @Test
     void unsettledNoticesDelayNoLaterOne() {
@@ -111,6 +130,22 @@ class FormerMemberErasureTest {
         redactEvent(target);
 
         assertThat(List.of(CREATOR, MEMBER, DEPARTED)).allMatch(index -> isErased(index, target));
+    }
+
+    @Test
+    @ExpectedToFail("a banned server may read only the ban's past, and signs no proof for an event that it lacks")
+    void restoredOriginSignsForALostEventThatIsConcurrentWithItsBan() {
+        SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
+        fixture.splitNetwork(CREATOR);
+        EventId target = sendMessage(DEPARTED);
+        setMembership(CREATOR, DEPARTED, "ban");
+        healNetwork();
+        fixture.restartServer(DEPARTED, server -> server.restoreBackup(snapshot));
+        simulation.runFor(SETTLE_MILLIS);
+
+        redactEvent(target);
+
+        assertThat(isErased(CREATOR, target)).isTrue();
     }
 
     /** Returns messages that the departed server lacks, and that are concurrent with its leave. */

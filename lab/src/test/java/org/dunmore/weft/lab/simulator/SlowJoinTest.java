@@ -2,8 +2,11 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,23 +15,44 @@ class SlowJoinTest {
     @ParameterizedTest
     @CsvSource({"64000, 2300", "32000, 2000", "32000, 6000", "16000, 1200", "12000, 900"})
     void joinWaitsForAPackThatIsArriving(int bitsPerSecond, int messageCount) {
+        assertJoinsSucceed(bitsPerSecond, messageCount, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64000, 2300, 3", "32000, 1200, 6"})
+    void joinWaitsBehindThePacksOfOtherRooms(int bitsPerSecond, int messageCount, int roomCount) {
+        assertJoinsSucceed(bitsPerSecond, messageCount, roomCount);
+    }
+
+    private static void assertJoinsSucceed(int bitsPerSecond, int messageCount, int roomCount) {
         Simulation simulation = new Simulation(1, 3);
         simulation.disableEventChecks();
         simulation.getServer(2).setSite("camp");
         simulation
                 .getNetwork()
                 .addLink(simulation.selectServers(0, 1), simulation.selectServers(2), bitsPerSecond, 200, 0);
-        Fixture fixture = Fixture.createFixture(simulation, 1);
-        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), messageCount, 400));
-        simulation.awaitResult(fixture.getUser(1).joinRoom(fixture.roomId(), fixture.getServer(0)));
-        fixture.awaitConvergence(0, 1);
-        fixture.getServer(0).kill();
+        simulation.startServers();
+        List<RoomId> roomIds = Stream.generate(() -> simulation.createRoom(simulation.selectServers(0)))
+                .limit(roomCount)
+                .toList();
+        simulation.runFor(5000);
+        for (RoomId roomId : roomIds) {
+            simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, messageCount, 400));
+            simulation.awaitResult(simulation.getUser(1).joinRoom(roomId, simulation.getServer(0)));
+            simulation.awaitConvergence(roomId, simulation.selectServers(0, 1));
+        }
+        simulation.getServer(0).kill();
 
-        CompletableFuture<EventId> join = fixture.getUser(2).joinRoom(fixture.roomId(), fixture.getServer(1));
+        List<CompletableFuture<EventId>> joins = roomIds.stream()
+                .map(roomId -> simulation.getUser(2).joinRoom(roomId, simulation.getServer(1)))
+                .toList();
 
         // Twice the time of the texts on the link, at 5 bits for each letter.
-        long timeoutMillis = 2L * messageCount * 400 * 5 * 1000 / bitsPerSecond;
-        simulation.runUntil(join::isDone, timeoutMillis, () -> "the join has no response");
-        assertThat(join).isCompleted();
+        long timeoutMillis = 2L * roomCount * messageCount * 400 * 5 * 1000 / bitsPerSecond;
+        simulation.runUntil(
+                () -> joins.stream().allMatch(CompletableFuture::isDone),
+                timeoutMillis,
+                () -> "a join has no response");
+        assertThat(joins).allSatisfy(join -> assertThat(join).isCompleted());
     }
 }
