@@ -4,7 +4,7 @@ Found by the core tester; counting lost revocations against redactions introduce
 
 **Cause.** A revocation outside its lineage counted as effective unless its own sender was revoked. A promotion of its target, a raised threshold and the loss of its sender's promotion cancel it too.
 
-**Fix.** It is effective only if the newest power levels of the lineage that lack it in their past still permit it. That rule serves both room versions, unlike the ranked replay's canceled set.
-A revocation whose sender lost only their join still counts, which shows a text and loses none. The same person changed the server and the checker.
+**Fix.** It is effective only if the newest power levels of the lineage that lack it in their past still permit it, and its sender's join has stayed. That rule serves both room versions, unlike the ranked replay's canceled set.
+The first fix omitted the join, which the tester of the fix then showed. The same person changed the server and the checker.
 
-**Test.** `CanceledRevocationTest`; all ten cases fail without the fix. **Cost.** One search in the lineage for each lost revocation. Such a redaction hides its target, but the origin does not erase it.
+**Test.** `CanceledRevocationTest`; all cases fail without the fix. **Cost.** One search in the lineage for each lost revocation. Such a redaction hides its target, but the origin does not erase it.

@@ -130,8 +130,11 @@ class RedactionRule {
   }
 
   /** @param {StateEvent} revocation @param {string} userId */
-  #keepsLevel(revocation, userId) {
-    const levels = this.#getLineage(POWER_LEVELS, "").find((event) => !event.hasAncestor(revocation))?.content;
+  #keepsRight(revocation, userId) {
+    if (revocation.sender === userId) return true;
+    const lacksRevocation = (/** @type {StateEvent} */ event) => !event.hasAncestor(revocation);
+    if (this.#getLineage(MEMBER, revocation.sender).find(lacksRevocation)?.content.membership !== "join") return false;
+    const levels = this.#getLineage(POWER_LEVELS, "").find(lacksRevocation)?.content;
     const [senderLevel, targetLevel] = [revocation.sender, userId].map(
       (id) => this.replica.room.stateGraph.rules?.getUserLevel(levels, id) ?? 0,
     );
@@ -139,7 +142,7 @@ class RedactionRule {
       revocation.type === MEMBER
         ? levels?.[revocation.content.membership === "ban" ? "ban" : "kick"]
         : (levels?.events?.[POWER_LEVELS] ?? levels?.state_default);
-    return revocation.sender === userId || (senderLevel >= (requiredLevel ?? 50) && senderLevel > targetLevel);
+    return senderLevel >= (requiredLevel ?? 50) && senderLevel > targetLevel;
   }
 
   /** @param {StateEvent} revocation @param {string} userId */
@@ -149,7 +152,7 @@ class RedactionRule {
     return (
       includesEvent(this.replica.frontier, revocation) &&
       (isInLineage(revocation) ||
-        (this.#keepsLevel(revocation, userId) &&
+        (this.#keepsRight(revocation, userId) &&
           !this.possible.revocations.listForStateEvent(revocation).some(isInLineage)))
     );
   }

@@ -129,27 +129,33 @@ public final class RightRevocations {
     }
 
     /**
-     * Returns whether a revocation of {@code userId} is in the lineage of the current state, or neither concurrent levels nor
-     * a concurrent revocation in that lineage took its sender's right to it.
+     * Returns whether a revocation of {@code userId} is in the lineage of the current state, or its sender has neither lost the
+     * join or level for it in the merge nor a concurrent revocation in that lineage.
      */
     public boolean isEffective(StateEvent revocation, String userId) {
         return isInCurrentLineage(revocation)
-                || (keepsLevel(revocation, userId)
+                || (keepsRight(revocation, userId)
                         && !hasConcurrentRevocation(room.getEvent(revocation.getPosition()), this::isInCurrentLineage));
     }
 
-    private boolean keepsLevel(StateEvent revocation, String userId) {
-        PowerLevels levels = room.getStateGraph()
-                .getPowerLevels(
-                        findNewestNonDescendant(room.getEvent(revocation.getPosition()), EventTypes.POWER_LEVELS, ""));
+    private boolean keepsRight(StateEvent revocation, String userId) {
+        if (revocation.getSender().equals(userId)) {
+            return true;
+        }
+        StoredEvent event = room.getEvent(revocation.getPosition());
+        StateEvent member = findNewestNonDescendant(event, EventTypes.MEMBER, revocation.getSender());
+        PowerLevels levels =
+                room.getStateGraph().getPowerLevels(findNewestNonDescendant(event, EventTypes.POWER_LEVELS, ""));
         long senderLevel = levels.getUserLevel(revocation.getSender());
         long requiredLevel = switch (revocation.getMembership()) {
             case BAN -> levels.getBanLevel();
             case LEAVE -> levels.getKickLevel();
             default -> levels.getRequiredLevel(EventTypes.POWER_LEVELS, true);
         };
-        return revocation.getSender().equals(userId)
-                || (senderLevel >= requiredLevel && senderLevel > levels.getUserLevel(userId));
+        return member != null
+                && member.getMembership() == Membership.JOIN
+                && senderLevel >= requiredLevel
+                && senderLevel > levels.getUserLevel(userId);
     }
 
     /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,19 @@ class CanceledRevocationTest extends ThreeServerRoom {
         setLevel(eastAdmin, member, 60);
         member.setMembership(room, bystander, "ban");
         creator.setMembership(room, eastAdmin, "ban");
+        bystander.redactEvent(room, spamId);
+
+        assertRedactionHolds();
+    }
+
+    @Test
+    void redactionSurvivesABanWhoseSendersJoinIsDropped() {
+        eastAdmin.setMembership(room, eastAdmin, "leave");
+        promoteBystander();
+        creator.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
+        east.wallMillis += 60_000;
+        eastAdmin.joinRoom(room);
+        eastAdmin.setMembership(room, bystander, "ban");
         bystander.redactEvent(room, spamId);
 
         assertRedactionHolds();
