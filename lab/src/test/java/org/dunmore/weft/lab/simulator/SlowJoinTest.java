@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 joins over a slow link through server 1, which cannot divide the packs of the stopped server 0. */
 class SlowJoinTest {
@@ -24,7 +26,27 @@ class SlowJoinTest {
         assertJoinsSucceed(bitsPerSecond, messageCount, roomCount);
     }
 
-    private static void assertJoinsSucceed(int bitsPerSecond, int messageCount, int roomCount) {
+    @Test
+    @ExpectedToFail("only the packs of other joins extend a join's timeout")
+    void joinWaitsBehindTheHealOfAnotherRoom() {
+        Simulation simulation = startServers(32_000);
+        RoomId healingRoomId = simulation.createRoom(simulation.selectServers(0, 1, 2));
+        RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
+        simulation.getNetwork().cutGroups(simulation.selectServers(0, 1), simulation.selectServers(2));
+        simulation.awaitResult(simulation.getUser(0).sendMessages(healingRoomId, 6000, 400));
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 1200, 400));
+        simulation.runFor(30_000);
+        simulation.getServer(0).kill();
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(20_000);
+
+        CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+
+        simulation.runUntil(join::isDone, 900_000, () -> "the join has no response");
+        assertThat(join).isCompleted();
+    }
+
+    private static Simulation startServers(int bitsPerSecond) {
         Simulation simulation = new Simulation(1, 3);
         simulation.disableEventChecks();
         simulation.getServer(2).setSite("camp");
@@ -32,6 +54,11 @@ class SlowJoinTest {
                 .getNetwork()
                 .addLink(simulation.selectServers(0, 1), simulation.selectServers(2), bitsPerSecond, 200, 0);
         simulation.startServers();
+        return simulation;
+    }
+
+    private static void assertJoinsSucceed(int bitsPerSecond, int messageCount, int roomCount) {
+        Simulation simulation = startServers(bitsPerSecond);
         List<RoomId> roomIds = Stream.generate(() -> simulation.createRoom(simulation.selectServers(0)))
                 .limit(roomCount)
                 .toList();
