@@ -5,4 +5,4 @@ Found by the operator tester. A bundle with a kick delivered a demoted moderator
 - **Cause.** A bundle's heads covered every redaction that its writer had delivered, also in other bundles. The guard against late bundles looked for a kick that the heads lack, but only among the maximal ends of joins, and the leave displaced the kick.
 - **Fix.** The guard is gone. A bundle's coverage ends at the writer's first waiting redaction that is not in the past of its heads.
 - **Test.** `ErasureEvidenceTest.lateBundleIsNoEvidenceForARedactionThatCameWithAKick`.
-- **Cost.** One scan of a room's waiting redactions for each bundle. A truncated bundle that another server completes after a restart is no evidence, so its redactions wait for the writer's next bundle or a link.
+- **Cost.** One scan of a room's waiting redactions for each bundle. A truncated bundle that another server completes after a restart is no evidence, so its redactions wait for the writer's next bundle or a link (`truncatedBundleIsEvidenceOnceAnotherServerCompletesItAfterARestart`, expected to fail).

@@ -5,7 +5,7 @@ Found by the reviewer of the deactivation IDs, on real servers. The leave waited
 - Cause: the room was marked as forgotten only if the reactivation preceded the leave, and any later invite removed the mark.
 - Fix: `ReadAccess` gives a reactivated user nothing for a join that a deactivation has ended, in any order of steps.
 - `/messages` answers such a former member with an empty page. A 403 broke programs that read an earlier room, which worked in the previous release.
-- A deactivated user looked joined for up to 7 days while any server of the directory was down. In ranked rooms the leave now waits only for one member.
-  In version 12 it would remove an invitee whom only the absent server holds, so the wait stays (`leaveInVersion12WaitsForNoServerOutsideTheRoom`, expected to fail).
-- Tests: `ReactivationTest.lateRemovalGivesNoMessageToTheNextHolder`, `earlierRoomHasAnEmptyHistory`, `leaveWaitsForNoServerOutsideTheRoom`.
+- A deactivated user looks joined for up to 7 days after a loss while any server of the directory is down (`leaveWaitsForNoServerOutsideTheRoom`, expected to fail).
+  A shorter wait [canceled lost redactions](bug-deactivation-leave-cancels-lost-redaction.md).
+- Tests: `ReactivationTest.lateRemovalGivesNoMessageToTheNextHolder`, `earlierRoomHasAnEmptyHistory`.
 - Cost: a reactivated user reads no earlier room until they join it again, also after a prompt leave. With the visibility `joined` or `invited`, the earlier membership's events stay hidden then too. Other members still see the user as joined while the leave waits.

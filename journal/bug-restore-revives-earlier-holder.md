@@ -3,6 +3,6 @@
 Found by the operator tester. After a restore over data that did not continue the backup, a deactivated person's token read the next holder's rooms.
 
 - **Cause.** `Accounts.copyDeactivations` copied only accounts that were still deactivated.
-- **Fix.** It also copies an active account whose last deactivation the backup lacks, and deletes the backup's logins.
+- **Fix.** A deactivation that the backup lacks ends the backup's logins and password, also if a reactivation followed it. [The operator reactivates the account](bug-restore-over-stale-data-revives-account.md).
 - **Test.** `ReactivationTest.restoreKeepsAReactivatedAccountOfDivergedData`.
-- **Cost.** The present holder logs in again.
+- **Cost.** The present holder needs a new password.

@@ -233,6 +233,38 @@ class ErasureEvidenceTest {
         assertThat(isErased(ORIGIN)).isTrue();
     }
 
+    @Test
+    void truncatedBundleIsEvidenceOnceAnotherServerCompletesIt() {
+        assertCompletedBundleIsEvidence(false);
+    }
+
+    @Test
+    @ExpectedToFail("a restart discards the redactions that the bundle's heads cover")
+    void truncatedBundleIsEvidenceOnceAnotherServerCompletesItAfterARestart() {
+        assertCompletedBundleIsEvidence(true);
+    }
+
+    private void assertCompletedBundleIsEvidence(boolean restarts) {
+        fixture.splitNetwork(ORIGIN);
+        EventId redaction = redactTarget(MODERATOR);
+        fixture.sendMessages(MODERATOR, 5000);
+        fixture.awaitConvergence(CREATOR, MODERATOR, RELAY);
+        List<byte[]> bundle = BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false);
+        bundle.removeIf(chunk -> chunk.length == 0);
+        BundleTransport.importBundle(fixture, ORIGIN, bundle.subList(0, bundle.size() - 2));
+        simulation.runFor(SETTLE_MILLIS);
+        assertThat(fixture.hasEvent(ORIGIN, redaction)).isTrue();
+        assertThat(isErased(ORIGIN)).isFalse();
+        if (restarts) {
+            fixture.restartServer(ORIGIN, _ -> {});
+        }
+
+        importBundle(RELAY, ORIGIN);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isTrue();
+    }
+
     /** The moderator's server stops just after it has delivered the redaction, and the creator kicks the moderator. */
     private void removeLostSource() {
         fixture.getServer(RELAY).kill();

@@ -2,7 +2,9 @@ package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -64,6 +66,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
             source.copyPrefix(Table.ERASURE_CODES.createKey(), target);
             copyDescriptors(source, target, continues);
         });
+        List<String> unconfirmedUserIds = new ArrayList<>();
         restored.applyWrites(target -> {
             if (continues) {
                 Accounts.copyCredentials(source, target);
@@ -72,7 +75,8 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                 source.copyPrefix(Table.FILTERS.createKey(), target);
                 replaced.getHistory().replaceHistory(target, replaced.mayLackWrites());
             } else if (relation == Relation.DIVERGED) {
-                Accounts.copyDeactivations(source, target);
+                unconfirmedUserIds.addAll(
+                        Accounts.copyDeactivations(source, target, () -> loadRooms(new OverlayStore(restored))));
             }
         });
         if (relation == Relation.PREDECESSOR) {
@@ -84,8 +88,9 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         if (!continues) {
             keepCurrentMemberships(source);
             return formatWarning(
-                    "the previous data does not continue the backup, so only its deactivations, revocations,"
-                            + " erasure codes and uploads are kept");
+                            "the previous data does not continue the backup, so only its deactivations, revocations,"
+                                    + " erasure codes and uploads are kept")
+                    + formatUnconfirmedUsers(unconfirmedUserIds);
         }
         return relation == Relation.CONTINUATION && !replaced.mayLackWrites()
                 ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
@@ -132,11 +137,18 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         }
         KeyValueStore source = new OverlayStore(replaced);
         KeyValueStore target = new OverlayStore(restored);
-        // After a restore by a format 5 release, the data has the same run, and other writes raise its sequence number.
-        boolean continues = isOrderKnown
-                ? Accounts.includesAccountsAndLogins(source, target)
-                : Accounts.hasCurrentCredentials(source, target);
-        return continues ? relation : Relation.DIVERGED;
+        try {
+            // After a restore by a format 5 release, the data has the same run, and other writes raise its sequence
+            // number.
+            boolean continues = isOrderKnown
+                    ? Accounts.includesAccountsAndLogins(source, target)
+                    : Accounts.hasCurrentCredentials(source, target);
+            return continues && !Accounts.hasDeletedDevice(source, target) ? relation : Relation.DIVERGED;
+        } catch (RuntimeException e) {
+            // A damaged table must not prevent the copy of the revocations.
+            LOG.warn("cannot compare the accounts in {} with the backup", directory, e);
+            return Relation.DIVERGED;
+        }
     }
 
     /** Damage can remove the entry of an upload whose file is intact. */
@@ -167,6 +179,15 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
 
     private static long readGeneration(byte[] descriptor) {
         return ServerCertificate.readTrusted(new ByteReader(descriptor)).generation();
+    }
+
+    private static String formatUnconfirmedUsers(List<String> userIds) {
+        return userIds.isEmpty()
+                ? ""
+                : "\nWarning: the backup and the previous data disagree about these users, who cannot log in: "
+                        + String.join(", ", userIds)
+                        + ". \"weft user reactivate\" gives such an account the rooms and invites of both."
+                        + " If it has changed its holder, run \"weft user deactivate\" first, which ends them all";
     }
 
     private static String formatWarning(String reason) {

@@ -14,8 +14,12 @@ import java.util.concurrent.Callable;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.OverlayStore;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,6 +35,24 @@ class AdminProxyTest extends FederationFixture {
 
     @Test
     void backupDoesNotReportAFileThatIsErasedAfterItsCheckpoint() throws Exception {
+        assertThat(createBackupDuringAnErasure()).contains("Saved").doesNotContain("Warning");
+        assertThat(runOn("north", "backup", directory.resolve("second"))).contains("1 uploaded files are missing");
+    }
+
+    @Test
+    @ExpectedToFail("the checkpoint precedes the erasure, so the backup lists the upload")
+    void backupListsNoFileThatIsErasedAfterItsCheckpoint() throws Exception {
+        createBackupDuringAnErasure();
+
+        Path backup = directory.resolve("first");
+        ServerConfig config = ServerConfig.load(federation.getConfigFile("north"));
+        try (Database database = Database.openForSalvage(backup)) {
+            assertThat(new MediaDirectory(backup).listMissingUploads(new OverlayStore(database), config.media()))
+                    .isEmpty();
+        }
+    }
+
+    private String createBackupDuringAnErasure() throws IOException {
         JsonClient admin = federation.createAdminClient("north");
         ServerConfig config = ServerConfig.load(federation.getConfigFile("north"));
         JsonClient.forAddress(config.client().listen(), "/_matrix/media/v3", alice.token())
@@ -43,10 +65,7 @@ class AdminProxyTest extends FederationFixture {
             return checkpoint;
         };
 
-        assertThat(runThroughProxy(handler, "backup", directory.resolve("first")))
-                .contains("Saved")
-                .doesNotContain("Warning");
-        assertThat(runOn("north", "backup", directory.resolve("second"))).contains("1 uploaded files are missing");
+        return runThroughProxy(handler, "backup", directory.resolve("first"));
     }
 
     private String runThroughProxy(Callable<JsonNode> handler, Object... arguments) throws IOException {

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.config.MediaConfig;
@@ -40,8 +41,40 @@ class ReplacedDataTest {
     Path backup;
 
     @ParameterizedTest
-    @CsvSource({"registration, 0", "deactivation, 0", "password, 0", "logout, 0", "registration, 500"})
+    @CsvSource({"registration, 0", "deactivation, 0", "password, 0", "logout, 0", "registration, 500", "logout, 500"})
     void slightlyOlderDataUndoesNoChangeOfAFormat5Backup(String change, int divergedWriteCount) throws Exception {
+        assertChangeOfTheBackupIsKept(change, divergedWriteCount);
+    }
+
+    @Test
+    @ExpectedToFail("format 5 does not record which of two passwords is the later one")
+    void divergedFormat5DataUndoesNoPasswordChangeOfTheBackup() throws Exception {
+        assertChangeOfTheBackupIsKept("password", 500);
+    }
+
+    @Test
+    void damagedAccountsPreventNoCopyOfTheRevocations() throws Exception {
+        createFormat5Stores("registration");
+        byte[] revocationKey = Table.REVOCATIONS.createKey(1);
+        try (RocksDB rocks = RocksDB.open(snapshot.toString())) {
+            rocks.put(revocationKey, new byte[] {1});
+            try (var rows = rocks.newIterator()) {
+                rows.seek(Table.ACCOUNTS.createKey());
+                rocks.put(rows.key(), new byte[] {'{'});
+            }
+        }
+
+        try (Database restored = new Database(backup)) {
+            String report = new ReplacedData(snapshot, restored, new MediaConfig(1, 1, 1, 1), createIdentity())
+                    .copyLaterChanges();
+
+            assertThat(report).contains("cannot be read");
+            assertThat(new OverlayStore(restored).get(revocationKey)).containsExactly(1);
+        }
+    }
+
+    /** Writes {@code snapshot}, then {@code backup} with one more change, and returns the backup's credentials. */
+    private List<ObjectNode> createFormat5Stores(String change) throws Exception {
         List<ObjectNode> expected;
         try (Database database = new Database(live)) {
             database.applyWrites(store -> {
@@ -51,7 +84,9 @@ class ReplacedDataTest {
                         Table.FORMAT_VERSION.createKey(),
                         new ByteWriter().writeInt(5).toByteArray());
                 putAccount(store, "@alice:north", "argon2id");
-                new JsonTable(store, Table.ACCESS_TOKENS).put(JsonFields.createObject(), "token");
+                long deviceNumber = new Counter(store, "device").incrementAndGet();
+                new JsonTable(store, Table.ACCESS_TOKENS)
+                        .put(JsonFields.createObject().put("number", deviceNumber), "token");
             });
             DataDirectories.moveFiles(database.createCheckpoint(), snapshot);
             database.applyWrites(store -> {
@@ -66,7 +101,11 @@ class ReplacedDataTest {
             DataDirectories.moveFiles(database.createCheckpoint(), backup);
         }
         Files.copy(live.resolve("IDENTITY"), snapshot.resolve("IDENTITY"));
+        return expected;
+    }
 
+    private void assertChangeOfTheBackupIsKept(String change, int divergedWriteCount) throws Exception {
+        List<ObjectNode> expected = createFormat5Stores(change);
         try (RocksDB rocks = RocksDB.open(snapshot.toString())) {
             for (int index = 0; index < divergedWriteCount; index++) {
                 rocks.delete(Table.RUNS.createKey(0));

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.StrippedState;
@@ -229,15 +233,50 @@ class ReactivationTest {
     }
 
     @Test
-    void leaveWaitsForNoServerOutsideTheRoom() {
-        assertLeaveIsWrittenAfterTheRoomsComparison(createPrivateRoomWithNurse());
+    void inviteWithASlowClockIsKeptAfterTheRecovery() {
+        assertInviteWithASlowClockIsKept(true);
     }
 
     @Test
-    @ExpectedToFail("in version 12 the leave would remove a lost invitee, whom only an uncompared server may hold")
-    void leaveInVersion12WaitsForNoServerOutsideTheRoom() {
-        String roomId = getNurse().createRoom("{'room_version':'12'}");
-        assertLeaveIsWrittenAfterTheRoomsComparison(roomId);
+    @ExpectedToFail("during a recovery only the timestamp tells a new invite from a lost one")
+    void inviteWithASlowClockIsKeptDuringTheRecovery() {
+        assertInviteWithASlowClockIsKept(false);
+    }
+
+    private void assertInviteWithASlowClockIsKept(boolean hasRecoveryEnded) {
+        String roomId = createRoom("private_chat");
+        south.nowMillis += 600_000;
+        restoreBackup(createBackup());
+        deactivateNurse();
+        reactivateNurse();
+        if (hasRecoveryEnded) {
+            healAndSweep();
+        }
+
+        inviteNurse(roomId);
+        healAndSweep();
+
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void leaveWaitsForEachServerThatMayHoldALostRedaction() {
+        String roomId = createPrivateRoomWithNurse();
+        restoreBackup(createBackup());
+        areRoomsCompared = true;
+
+        deactivateNurse();
+        exchangeEvents();
+        assertThat(getMembership(roomId)).isEqualTo(Membership.JOIN);
+
+        healAndSweep();
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    @ExpectedToFail("the leave would undo a lost redaction or invite, which only an uncompared server may hold")
+    void leaveWaitsForNoServerOutsideTheRoom() {
+        assertLeaveIsWrittenAfterTheRoomsComparison(createPrivateRoomWithNurse());
     }
 
     private void assertLeaveIsWrittenAfterTheRoomsComparison(String roomId) {
@@ -263,7 +302,7 @@ class ReactivationTest {
         MemoryStore backup = createBackup();
         startServer(olderBackup);
         deactivateNurse();
-        ApiFixture.runOnLoop(() -> Accounts.copyDeactivations(south.store, backup));
+        copyDivergedChanges(backup);
         startServer(backup);
 
         JsonNode account = new JsonTable(backup, Table.ACCOUNTS).find(NURSE_ID);
@@ -409,16 +448,120 @@ class ReactivationTest {
         deactivateNurse();
         reactivateNurse();
         String roomId = createPrivateRoomWithNurse();
+        healAndSweep();
 
-        copyDivergedChanges(backup);
+        assertThat(copyDivergedChanges(backup)).containsExactly(NURSE_ID);
         startServer(backup);
         healAndSweep();
 
         assertThat(south.new User(NURSE_ID, earlierToken).get("/account/whoami").status())
                 .isEqualTo(401);
-        nurseToken = south.logIn("nurse", PASSWORD).getString("access_token");
+        assertThat(south.logIn("nurse", PASSWORD).status()).isEqualTo(403);
+        reactivateNurse();
         getNurse().sendText(roomId, "hello").assertOk();
         assertThat(getMembership(earlierRoomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    /** The number of deactivations and reactivations is 0 for an active account, 1 for a deactivated one, and so on. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "2, 1", "2, 2", "1, 2", "2, 3"})
+    void restoreOverOlderDataActivatesNoAccountAndEndsNoRoom(int olderChangeCount, int backupChangeCount) {
+        assertRestoreOverOlderDataIsSafe(olderChangeCount, backupChangeCount);
+    }
+
+    @Test
+    @ExpectedToFail("an account that was created again equals one from before the deactivation")
+    void deactivationOfOlderDataEndsNoRoomOfARecreatedAccount() {
+        assertRestoreOverOlderDataIsSafe(1, 0);
+    }
+
+    private void assertRestoreOverOlderDataIsSafe(int olderChangeCount, int backupChangeCount) {
+        String roomId = createRoom("public_chat");
+        String firstToken = nurseToken;
+        MemoryStore firstBackup = createBackup();
+        toggleNurse(olderChangeCount);
+        MemoryStore olderData = createBackup();
+        startServer(firstBackup);
+        nurseToken = firstToken;
+        toggleNurse(backupChangeCount);
+        boolean isActive = backupChangeCount % 2 == 0;
+        if (isActive) {
+            getNurse().joinRoom(roomId).assertOk();
+            exchangeEvents();
+        }
+        MemoryStore backup = createBackup();
+        startServer(olderData);
+
+        List<String> unconfirmedUserIds = copyDivergedChanges(backup);
+        startServer(backup);
+        healAndSweep();
+
+        assertThat(south.logIn("nurse", PASSWORD).status()).isEqualTo(403);
+        assertThat(getMembership(roomId)).isEqualTo(isActive ? Membership.JOIN : Membership.NONE);
+        assertThat(unconfirmedUserIds).containsExactly(NURSE_ID);
+        reactivateNurse();
+        assertThat(getNurse().sendText(roomId, "hello").status()).isEqualTo(isActive ? 200 : 403);
+    }
+
+    private void toggleNurse(int changeCount) {
+        for (int index = 0; index < changeCount; index++) {
+            if (index % 2 == 0) {
+                deactivateNurse();
+            } else {
+                reactivateNurse();
+            }
+        }
+    }
+
+    @Test
+    void inviteOfTheBackupAdmitsNoNextHolderAfterARepeatedDeactivation() {
+        assertInviteOfTheBackupIsEnded(true);
+    }
+
+    @Test
+    @ExpectedToFail("diverged data does not show whether the invite is the present holder's")
+    void inviteOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation() {
+        assertInviteOfTheBackupIsEnded(false);
+    }
+
+    private void assertInviteOfTheBackupIsEnded(boolean repeatsDeactivation) {
+        String roomId = createRoom("private_chat");
+        MemoryStore olderBackup = createBackup();
+        inviteNurse(roomId);
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        toggleNurse(2);
+
+        assertThat(copyDivergedChanges(backup)).containsExactly(NURSE_ID);
+        startServer(backup);
+        assertThat(south.logIn("nurse", PASSWORD).status()).isEqualTo(403);
+        if (repeatsDeactivation) {
+            deactivateNurse();
+        }
+        reactivateNurse();
+
+        assertNoAccess(roomId);
+    }
+
+    @Test
+    void secondRestoreKeepsTheJoinsThatTheFirstKept() {
+        String roomId = createRoom("public_chat");
+        String olderToken = nurseToken;
+        MemoryStore olderBackup = createBackup();
+        toggleNurse(2);
+        MemoryStore firstBackup = createBackup();
+        MemoryStore secondBackup = createBackup();
+        startServer(olderBackup);
+        south.new User(NURSE_ID, olderToken).joinRoom(roomId).assertOk();
+        exchangeEvents();
+
+        copyDivergedChanges(firstBackup);
+        startServer(firstBackup);
+        assertThat(copyDivergedChanges(secondBackup)).isEmpty();
+        startServer(secondBackup);
+        healAndSweep();
+
+        getNurse().sendText(roomId, "hello").assertOk();
     }
 
     @ParameterizedTest
@@ -581,7 +724,10 @@ class ReactivationTest {
         assertThat(nurse.get("/sync").assertOk().path("rooms").toString()).doesNotContain(roomId);
         assertThat(nurse.get("/joined_rooms").assertOk().path("joined_rooms")).isEmpty();
         ApiFixture.Reply page = nurse.get("/rooms/" + roomId + "/messages?dir=b");
-        assertThat(page.status()).isIn(200, 403);
+        StateEvent member = south.getRoom(roomId).getCurrentState().get(EventTypes.MEMBER, NURSE_ID);
+        boolean hasJoined = Stream.iterate(member, Objects::nonNull, StateEvent::getReplacedEvent)
+                .anyMatch(event -> event.getMembership() == Membership.JOIN);
+        assertThat(page.status()).isIn(hasJoined ? List.of(200, 403) : List.of(403));
         assertThat(page.body().path("chunk")).isEmpty();
         assertThat(nurse.get("/rooms/" + roomId + "/state").status()).isEqualTo(403);
         assertThat(nurse.sendText(roomId, "hello").status()).isEqualTo(403);
@@ -648,13 +794,15 @@ class ReactivationTest {
     }
 
     /** Applies to {@code backup} the steps of a restore over the running server's data, which does not continue it. */
-    private void copyDivergedChanges(MemoryStore backup) {
+    private List<String> copyDivergedChanges(MemoryStore backup) {
+        List<String> unconfirmedUserIds = new ArrayList<>();
+        Supplier<RoomRegistry> backupRooms = () -> new RoomRegistry(backup, south.identity, () -> 0);
         ApiFixture.runOnLoop(() -> {
             Accounts.markDeactivationsUnconfirmed(backup);
-            Accounts.copyDeactivations(south.store, backup);
-            Accounts.keepCurrentMemberships(
-                    south.store, () -> south.rooms, backup, () -> new RoomRegistry(backup, south.identity, () -> 0));
+            unconfirmedUserIds.addAll(Accounts.copyDeactivations(south.store, backup, backupRooms));
+            Accounts.keepCurrentMemberships(south.store, () -> south.rooms, backup, backupRooms);
         });
+        return unconfirmedUserIds;
     }
 
     /** A start runs a sweep at once. */

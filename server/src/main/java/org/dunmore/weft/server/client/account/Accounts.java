@@ -96,26 +96,44 @@ public final class Accounts {
     }
 
     /**
-     * Copies into {@code target}, the store of a stopped server, the accounts whose last deactivation in {@code source} it
-     * lacks, also reactivated ones, and deletes their logins.
+     * Merges the deactivations of the diverged data {@code source} into {@code target}, the store of a stopped server. Either
+     * may be the older one, so no account gets a password of {@code source}.
+     *
+     * @return the users whose deactivation is unconfirmed because {@code target} lacked it
      */
-    public static void copyDeactivations(KeyValueStore source, KeyValueStore target) {
+    public static List<String> copyDeactivations(
+            KeyValueStore source, KeyValueStore target, Supplier<RoomRegistry> targetRooms) {
         JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
         Devices targetDevices = new Devices(target);
-        new JsonTable(source, Table.ACCOUNTS).forEach(account -> {
-            String userId = account.get("user_id").stringValue();
-            Deactivations copied = Deactivations.readFrom(account);
-            Deactivations known = Deactivations.readFrom(targetAccounts.find(userId));
-            if (copied != null
-                    && (known == null
-                            || !(copied.isActive()
-                                    ? known.ids().contains(copied.ids().getLast())
-                                    : known.followsDeactivation(copied)))) {
-                targetAccounts.put(
-                        known == null ? account : copied.mergeEarlier(known).writeTo(account), userId);
-                targetDevices.deleteAllDevices(userId, null);
+        List<String> unconfirmedUserIds = new ArrayList<>();
+        RoomRegistry rooms = null;
+        for (ObjectNode sourceAccount : new JsonTable(source, Table.ACCOUNTS).list()) {
+            Deactivations copied = Deactivations.readFrom(sourceAccount);
+            if (copied == null) {
+                continue;
             }
-        });
+            String userId = sourceAccount.get("user_id").stringValue();
+            ObjectNode account = targetAccounts.find(userId);
+            Deactivations known = Deactivations.readFrom(account);
+            Deactivations merged = Deactivations.mergeDiverged(known, copied);
+            if (merged.isActive()) {
+                targetAccounts.put(merged.writeTo(Objects.requireNonNull(account)), userId);
+                continue;
+            }
+            if (merged.isUnconfirmed() && known == null) {
+                // The account may have been created again after that deactivation, so that its joins list no ID.
+                rooms = rooms == null ? targetRooms.get() : rooms;
+                for (Room room : rooms.getRooms()) {
+                    merged = merged.appendKeptEvents(listEventsToKeep(room, userId, null, merged));
+                }
+            }
+            if (merged.isUnconfirmed() && (known == null || !known.includesIds(copied))) {
+                unconfirmedUserIds.add(userId);
+            }
+            targetAccounts.put(createAccount(userId, merged), userId);
+            targetDevices.deleteAllDevices(userId, null);
+        }
+        return unconfirmedUserIds;
     }
 
     /**
@@ -216,6 +234,17 @@ public final class Accounts {
                         .list().stream()
                                 .allMatch(account -> sourceAccounts.contains(
                                         account.get("user_id").stringValue()));
+    }
+
+    /** Returns whether {@code source} has a device that {@code target} has counted but lacks, which no continuation has. */
+    public static boolean hasDeletedDevice(KeyValueStore source, KeyValueStore target) {
+        long lastNumber = new Counter(target, Devices.COUNTER_NAME).getValue();
+        // A token's row has only the user, the device ID and the device number, so a further login leaves it equal.
+        Set<ObjectNode> targetDevices = new HashSet<>(new JsonTable(target, Table.ACCESS_TOKENS).list());
+        return new JsonTable(source, Table.ACCESS_TOKENS)
+                .list().stream()
+                        .anyMatch(token -> token.path("number").longValue(Long.MAX_VALUE) <= lastNumber
+                                && !targetDevices.contains(token));
     }
 
     private static long countAddedLogins(KeyValueStore source, KeyValueStore target) {
@@ -374,6 +403,17 @@ public final class Accounts {
         if (deactivations != null && deactivations.lossCutoffMillis() > now) {
             updateDeactivations(userId, known -> known.replaceLossCutoff(now));
         }
+    }
+
+    public boolean hasLossCutoff(String userId) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && deactivations.lossCutoffMillis() != 0;
+    }
+
+    /** Replaces the loss cutoff by {@code endedEventIds}, so that timestamps end no further membership. */
+    public void clearLossCutoff(String userId, Collection<EventId> endedEventIds) {
+        updateDeactivations(
+                userId, known -> known.appendEndedEvents(endedEventIds).replaceLossCutoff(0));
     }
 
     private void updateDeactivations(String userId, UnaryOperator<Deactivations> update) {

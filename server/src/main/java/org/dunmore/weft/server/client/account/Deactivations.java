@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
  * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost it
  * @param lossCutoffMillis the time of the last reactivation on data that may have lacked events, or 0. It ends the
- *     earlier invites and erased joins, which that reactivation could not record
+ *     earlier invites and erased joins, which that reactivation could not record. The end of the recovery clears it
  * @param isActive whether a reactivation has followed the last deactivation
  * @param isUnconfirmed whether a lost reactivation may have followed it
  */
@@ -101,16 +101,41 @@ record Deactivations(
         return new Deactivations(ids, endedEventIds, keptEventIds, millis, isActive, isUnconfirmed);
     }
 
-    /** Returns this record with the IDs and ended events of {@code earlier}, a record from diverged data, before its own. */
-    Deactivations mergeEarlier(Deactivations earlier) {
+    /**
+     * Merges the records of a backup and of replaced data that has diverged from it. The result is active only if the backup
+     * has every ID and is active. It is confirmed only if the replaced data confirms a deactivation that no reactivation of
+     * the backup can have followed. Otherwise the operator decides, and the memberships that either record permits stay.
+     */
+    static Deactivations mergeDiverged(@Nullable Deactivations backup, Deactivations replaced) {
+        if (backup == null) {
+            return replaced.merge(replaced, false, !replaced.isConfirmed());
+        }
+        if (backup.includesIds(replaced) && backup.followsDeactivation(replaced)) {
+            return backup.merge(replaced, backup.isActive, backup.isUnconfirmed);
+        }
+        boolean isReplacedLater = replaced.followsDeactivation(backup);
+        boolean isConfirmed = replaced.isConfirmed() && (isReplacedLater || !backup.isActive);
+        return isReplacedLater || isConfirmed
+                ? replaced.merge(backup, false, !isConfirmed)
+                : backup.merge(replaced, false, true);
+    }
+
+    /** Puts the IDs and events of {@code other} before this record's. Its kept events stay unless a deactivation follows. */
+    private Deactivations merge(Deactivations other, boolean isActiveAfter, boolean isUnconfirmedAfter) {
+        boolean keepsOtherEvents =
+                ids.getLast().equals(other.ids.getLast()) || (isUnconfirmedAfter && !ids.contains(other.ids.getLast()));
         return new Deactivations(
-                appendValues(
-                        earlier.ids.stream().filter(id -> !ids.contains(id)).toList(), ids.stream(), MAX_ID_COUNT),
-                new LinkedHashSet<>(appendValues(earlier.endedEventIds, endedEventIds.stream(), MAX_EVENT_COUNT)),
-                keptEventIds,
-                Math.max(lossCutoffMillis, earlier.lossCutoffMillis),
-                isActive,
-                isUnconfirmed);
+                appendValues(other.ids.stream().filter(id -> !ids.contains(id)).toList(), ids.stream(), MAX_ID_COUNT),
+                new LinkedHashSet<>(appendValues(other.endedEventIds, endedEventIds.stream(), MAX_EVENT_COUNT)),
+                new LinkedHashSet<>(appendValues(
+                        keepsOtherEvents ? other.keptEventIds : Set.of(), keptEventIds.stream(), MAX_EVENT_COUNT)),
+                Math.max(lossCutoffMillis, other.lossCutoffMillis),
+                isActiveAfter,
+                isUnconfirmedAfter);
+    }
+
+    boolean includesIds(Deactivations other) {
+        return ids.containsAll(other.ids);
     }
 
     ObjectNode writeTo(ObjectNode account) {
@@ -154,7 +179,7 @@ record Deactivations(
     }
 
     /** Returns whether this record has the last deactivation of {@code other}, and a change that followed it. */
-    boolean followsDeactivation(Deactivations other) {
+    private boolean followsDeactivation(Deactivations other) {
         return ids.contains(other.ids.getLast()) && (isActive || !ids.getLast().equals(other.ids.getLast()));
     }
 

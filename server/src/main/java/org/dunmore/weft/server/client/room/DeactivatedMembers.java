@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -19,7 +19,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
-import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.slf4j.Logger;
@@ -85,6 +84,9 @@ final class DeactivatedMembers {
         }
         for (String userId : userIds) {
             accounts.clampLossCutoff(userId);
+            if (accounts.hasLossCutoff(userId) && hasAllEvents()) {
+                accounts.clearLossCutoff(userId, listMemberEvents(userId, this::isEnded));
+            }
             for (RemoteInvite invite : List.copyOf(context.gateway().getInvites(userId))) {
                 if (!isEnded(userId, invite)) {
                     continue;
@@ -113,20 +115,33 @@ final class DeactivatedMembers {
 
     /** A leave that waits for the recovery prevents no reactivation, because its room is hidden from the account. */
     private boolean hasMembership(String userId) {
-        return context.gateway().getInvites(userId).stream()
-                        .anyMatch(invite -> !awaitsRecovery(userId, invite.roomId()))
+        return context.gateway().getInvites(userId).stream().anyMatch(invite -> !mayLackEvents(invite.roomId()))
                 || context.rooms().getRooms().stream()
-                        .anyMatch(room -> needsLeave(userId, room) && !awaitsRecovery(userId, room.getId()));
+                        .anyMatch(room -> needsLeave(userId, room) && !mayLackEvents(room.getId()));
     }
 
-    /** Records every invite, because a backup may show any of them as pending, and the last join of each room. */
+    private boolean hasAllEvents() {
+        return !context.gateway().getRecovery().mayLackEvents(null)
+                && context.rooms().getRooms().stream().noneMatch(room -> mayLackEvents(room.getId()));
+    }
+
     private void recordEndedEvents(String userId) {
+        List<EventId> eventIds = listMemberEvents(userId, (_, _) -> true);
+        context.gateway().getInvites(userId).forEach(invite -> eventIds.add(invite.eventId()));
+        accounts.recordEndedEvents(userId, eventIds);
+    }
+
+    /** Lists every matching invite, because a backup may show any of them as pending, and each room's last matching join. */
+    private List<EventId> listMemberEvents(String userId, BiPredicate<Room, StateEvent> filter) {
         List<EventId> eventIds = new ArrayList<>();
         for (Room room : context.rooms().getRooms()) {
             boolean hasJoin = false;
             for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
                     event != null;
                     event = event.getReplacedEvent()) {
+                if (!filter.test(room, event)) {
+                    continue;
+                }
                 boolean isJoin = event.getMembership() == Membership.JOIN;
                 if (isJoin ? !hasJoin : Memberships.isPresent(event.getMembership())) {
                     eventIds.add(event.getId());
@@ -134,8 +149,7 @@ final class DeactivatedMembers {
                 hasJoin |= isJoin;
             }
         }
-        context.gateway().getInvites(userId).forEach(invite -> eventIds.add(invite.eventId()));
-        accounts.recordEndedEvents(userId, eventIds);
+        return eventIds;
     }
 
     private boolean needsLeave(String userId, Room room) {
@@ -178,23 +192,14 @@ final class DeactivatedMembers {
                 userId, invite.eventId(), invite.strippedState().getLast(), Long.MAX_VALUE);
     }
 
-    /**
-     * Returns whether lost events may return that a leave would undo. These are a reactivated user's join, and in version 12
-     * the user's invites. Without either, the leave waits only for the comparison with one member.
-     */
-    private boolean awaitsRecovery(String userId, RoomId roomId) {
-        RecoveryGate recovery = context.gateway().getRecovery();
-        Room room = context.rooms().findRoom(roomId);
-        return recovery.mayLackEvents(roomId)
-                && (room == null
-                        || room.getStateGraph().getRoomVersion() == RoomVersion.MATRIX_12
-                        || !accounts.isDeactivationConfirmed(userId)
-                        || recovery.isRecovering(roomId));
+    /** A leave would undo the lost events that are concurrent with it: the user's join, redactions and invites. */
+    private boolean mayLackEvents(RoomId roomId) {
+        return context.gateway().getRecovery().mayLackEvents(roomId);
     }
 
     /** Leaves are a millisecond apart, so that a user with many rooms does not stall the event loop. */
     private void scheduleLeave(Leave leave) {
-        if (!awaitsRecovery(leave.userId, leave.roomId) && pendingLeaves.add(leave)) {
+        if (!mayLackEvents(leave.roomId) && pendingLeaves.add(leave)) {
             var _ = context.eventLoop()
                     .schedule(() -> authorLeave(leave), pendingLeaves.size() - 1, TimeUnit.MILLISECONDS);
         }
@@ -223,7 +228,7 @@ final class DeactivatedMembers {
         boolean isEnded = invite.isPresent()
                 ? isEnded(leave.userId, invite.get())
                 : room != null && needsLeave(leave.userId, room);
-        if (!isEnded || awaitsRecovery(leave.userId, leave.roomId)) {
+        if (!isEnded || mayLackEvents(leave.roomId)) {
             return CompletableFuture.completedFuture(null);
         }
         invite.ifPresent(ended -> accounts.recordEndedEvents(leave.userId, List.of(ended.eventId())));
