@@ -10,7 +10,7 @@ import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
 import org.jspecify.annotations.Nullable;
 
-/** The live, active events of a region in the lineage of the winning power levels, at one point of a sweep. */
+/** The live events of a region in the lineage of the winning power levels, at one point of a sweep. */
 final class LevelLineage {
     private final AuthGraph graph;
     private final CausalOrder causalOrder;
@@ -18,6 +18,9 @@ final class LevelLineage {
 
     /** Newest first. */
     private final List<StateEvent> events = new ArrayList<>();
+
+    /** By element of {@link #events}: the first active event from it on. Ends with the oldest active event. */
+    private final List<StateEvent> activeEvents = new ArrayList<>();
 
     /** @param active the slots of the events whose restrictions apply */
     LevelLineage(
@@ -32,22 +35,20 @@ final class LevelLineage {
         this.causalOrder = causalOrder;
         this.work = work;
         for (int index = winner; region.findSlot(index) != NONE; ) {
-            if (active.get(region.findSlot(index))) {
-                events.add(graph.getEvent(index));
+            events.add(graph.getEvent(index));
+            while (active.get(region.findSlot(index)) && activeEvents.size() < events.size()) {
+                activeEvents.add(events.getLast());
             }
             index = verdicts.skipCanceledEvents(
-                    AuthGraph.getIndex(graph.getEvent(index).getReplacedEvent()));
+                    AuthGraph.getIndex(events.getLast().getReplacedEvent()));
         }
     }
 
-    /**
-     * Returns the newest of these events that is no descendant of {@code event}. Returns null if there is none, or it is
-     * {@code event} or in the lineage of the power levels before that.
-     */
+    /** Returns the winning levels that do not follow {@code event}, or null if it knows them or its sender wrote them. */
     @Nullable
-    StateEvent findOverridingLevels(StateEvent event) {
+    WinningLevels findWinningLevels(StateEvent event) {
         int low = 0;
-        int high = events.size();
+        int high = activeEvents.size();
         while (low < high) {
             // The newest event first: it decides for most events, and its past stays cached.
             int middle = low == 0 ? 0 : (low + high) >>> 1;
@@ -57,40 +58,70 @@ final class LevelLineage {
                 high = middle;
             }
         }
-        if (low == events.size()) {
+        if (low == activeEvents.size()) {
             return null;
         }
-        StateEvent newest = events.get(low);
+        StateEvent active = activeEvents.get(low);
         StateEvent own = graph.findEvent(graph.getAuthIndex(event.index, POWER_LEVELS_ROLE));
-        return newest.index == event.index || (own != null && own.hasInLineage(newest)) ? null : newest;
+        return active.getSender().equals(event.getSender()) || (own != null && own.hasInLineage(active))
+                ? null
+                : new WinningLevels(event, own, active, events.get(low));
     }
 
-    /** Returns whether the power levels event {@code overriding} denies the sender of {@code event} the level for it. */
-    boolean forbidsEvent(StateEvent overriding, StateEvent event) {
-        PowerLevels levels = overriding.change.powerLevels();
-        long level = levels.getUserLevel(event.change.sender());
-        return level < Restrictions.computeNeed(event)
-                || level < Restrictions.computeThreshold(event, levels)
-                || (Restrictions.hasTarget(event) && needsLostDemotion(overriding, event, level));
-    }
+    /** The power levels <i>A</i>, <i>V</i> and <i>S</i> of docs/resolution.md for one event. */
+    final class WinningLevels {
+        private final StateEvent event;
+        private final PowerLevels activeLevels;
+        private final PowerLevels newestLevels;
+        private final PowerLevels sharedLevels;
+        private final boolean hasLostLevels;
 
-    private boolean needsLostDemotion(StateEvent overriding, StateEvent event, long level) {
-        StateEvent own = graph.findEvent(graph.getAuthIndex(event.index, POWER_LEVELS_ROLE));
-        int sharedLength = EventOrder.countSharedLineage(overriding, own);
-        // Without lost levels the need has decided, which saves the search of two tables for a seal of a server.
-        if (sharedLength == StateEvent.getLineageLength(own)) {
-            return false;
+        private WinningLevels(StateEvent event, @Nullable StateEvent own, StateEvent active, StateEvent newest) {
+            this.event = event;
+            activeLevels = active.change.powerLevels();
+            newestLevels = newest.change.powerLevels();
+            int sharedLength = EventOrder.countSharedLineage(active, own);
+            sharedLevels = graph.getPowerLevels(sharedLength == 0 ? NONE : active.findInLineage(sharedLength).index);
+            hasLostLevels = sharedLength != StateEvent.getLineageLength(own);
         }
-        int shared = sharedLength == 0 ? NONE : overriding.findInLineage(sharedLength).index;
-        return !exceedsTarget(level, event, graph.getPowerLevels(shared))
-                && !exceedsTarget(level, event, overriding.change.powerLevels());
-    }
 
-    private boolean exceedsTarget(long level, StateEvent event, PowerLevels levels) {
-        if (event.change.kind() != StateChange.Kind.SERVER_SEAL) {
-            return level > levels.getUserLevel(event.change.target());
+        long getSenderLevel() {
+            return Math.max(
+                    activeLevels.getUserLevel(event.change.sender()), newestLevels.getUserLevel(event.change.sender()));
         }
-        work.addOperations(levels.getTable().getBytes().length, 1);
-        return levels.exceedsServer(level, event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
+
+        /** Returns whether the winning branch itself lowered the sender, or promoted the target, so that no witness is needed. */
+        boolean restrictsEvent(long rank) {
+            long level = getSenderLevel();
+            return level < sharedLevels.getUserLevel(event.change.sender())
+                    || (Restrictions.hasTarget(event)
+                            && (promotesTarget(rank) || (level < Long.MAX_VALUE && promotesTarget(level + 1))));
+        }
+
+        boolean forbidsEvent() {
+            return isForbiddenBy(activeLevels) && isForbiddenBy(newestLevels);
+        }
+
+        private boolean promotesTarget(long level) {
+            return !exceedsTarget(level, activeLevels) && exceedsTarget(level, sharedLevels);
+        }
+
+        private boolean isForbiddenBy(PowerLevels levels) {
+            long level = levels.getUserLevel(event.change.sender());
+            return level < Restrictions.computeNeed(event)
+                    || level < Restrictions.computeThreshold(event, levels)
+                    || (hasLostLevels
+                            && Restrictions.hasTarget(event)
+                            && !exceedsTarget(level, sharedLevels)
+                            && !exceedsTarget(level, levels));
+        }
+
+        private boolean exceedsTarget(long level, PowerLevels levels) {
+            if (event.change.kind() != StateChange.Kind.SERVER_SEAL) {
+                return level > levels.getUserLevel(event.change.target());
+            }
+            work.addOperations(levels.getTable().getBytes().length, 1);
+            return levels.exceedsServer(level, event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
+        }
     }
 }

@@ -99,7 +99,7 @@ final class RankedReplay {
         private final Verdicts verdicts;
         private final BitSet active;
         private final long roundRank;
-        private final LiveAncestors liveAncestors;
+        private LiveAncestors liveAncestors;
 
         /** By role: what the event that is being authorized reads. */
         private final int[] readIndexes = new int[ROLE_COUNT];
@@ -121,9 +121,24 @@ final class RankedReplay {
             findConflicts(subject -> subject == Subject.SENDER_LEVEL, this::visitRank)
                     .forEach(slot -> verdicts.lowerRank(slot, Restrictions.computeNeed(region.getEvent(slot))));
             findConflicts(_ -> true, this::visitUses).forEach(verdicts.canceled::set);
+            int loweringCount = verdicts.loweringCount;
             if (hasActiveEvent(StateKeyTable.POWER_LEVELS_INDEX)) {
                 applyWinningLevels();
             }
+            authorizeEvents();
+            if (verdicts.loweringCount > loweringCount) {
+                int canceledCount = verdicts.canceled.cardinality();
+                findConflicts(subject -> subject != Subject.MEMBERSHIP, this::visitUses)
+                        .forEach(verdicts.canceled::set);
+                if (verdicts.canceled.cardinality() > canceledCount) {
+                    liveAncestors = new LiveAncestors(graph, region, causalOrder, verdicts, work);
+                    authorizeEvents();
+                }
+            }
+            return verdicts;
+        }
+
+        private void authorizeEvents() {
             boolean hasJoinRules = hasActiveEvent(StateKeyTable.JOIN_RULES_INDEX);
             if (hasJoinRules || !verdicts.canceled.isEmpty()) {
                 int winner =
@@ -136,7 +151,6 @@ final class RankedReplay {
                 }
                 work.addOperations(region.size(), 50);
             }
-            return verdicts;
         }
 
         private boolean hasActiveEvent(int keyIndex) {
@@ -146,16 +160,22 @@ final class RankedReplay {
         /** Ends the rights that no change revokes, such as those from power levels that lost their key. */
         private void applyWinningLevels() {
             int winner = winnerSelector.selectWinner(StateKeyTable.POWER_LEVELS_INDEX, verdicts);
+            if (region.findSlot(winner) == NONE) {
+                return;
+            }
             LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, active, winner, work);
+            LevelWitnesses witnesses = new LevelWitnesses(
+                    graph, region, causalOrder, verdicts, active, graph.getEvent(winner), roundRank, work);
             for (int slot = 0; slot < region.size(); slot++) {
                 if (verdicts.canceled.get(slot) || verdicts.getRank(slot) > roundRank) {
                     continue;
                 }
                 StateEvent event = region.getEvent(slot);
-                StateEvent overriding = lineage.findOverridingLevels(event);
-                if (overriding != null && !overriding.getSender().equals(event.getSender())) {
-                    verdicts.lowerRank(slot, overriding.change.powerLevels().getUserLevel(event.change.sender()));
-                    if (!protectedEvents.get(slot) && lineage.forbidsEvent(overriding, event)) {
+                LevelLineage.WinningLevels levels = lineage.findWinningLevels(event);
+                if (levels != null
+                        && (!witnesses.lacksWitness(event) || levels.restrictsEvent(verdicts.getRank(slot)))) {
+                    verdicts.lowerRank(slot, levels.getSenderLevel());
+                    if (!protectedEvents.get(slot) && levels.forbidsEvent()) {
                         verdicts.canceled.set(slot);
                     }
                 }

@@ -12,6 +12,9 @@ final class Verdicts {
     /** By slot of the region. */
     final BitSet canceled;
 
+    /** How often this instance has lowered a rank. */
+    int loweringCount;
+
     private final long[] ranks;
     private final AuthGraph graph;
     private final ReplayRegion region;
@@ -50,7 +53,10 @@ final class Verdicts {
     }
 
     void lowerRank(int slot, long level) {
-        ranks[slot] = Math.min(ranks[slot], level);
+        if (level < ranks[slot]) {
+            ranks[slot] = level;
+            loweringCount++;
+        }
     }
 
     /** Returns the elements of {@code slots} that are not canceled and have at least {@code minRank}. */
@@ -83,7 +89,7 @@ final class Verdicts {
                 index, AuthGraph.getIndex(graph.getEvent(index).getReplacedEvent()));
     }
 
-    private boolean isCanceled(int index) {
+    boolean isCanceled(int index) {
         int slot = region.findSlot(index);
         return slot == NONE ? canceledInInputs.contains(index) : canceled.get(slot);
     }

@@ -49,7 +49,7 @@ final class Evasions {
             return null;
         }
         Demotions.SendRight right = new Demotions.SendRight(event.getSender(), event.getType(), event.isState());
-        StateEvent cause = findCauseOfDenial(right);
+        StateEvent cause = findCauseOfDenial(right, event.getFrontierBefore());
         if (cause != null
                 && moderatorFilter.test(cause.getSender())
                 && cause.getPosition() != event.getPosition()
@@ -98,7 +98,7 @@ final class Evasions {
                                 room.getEvent(revocation.getPosition()).getFrontierAfter())));
     }
 
-    private @Nullable StateEvent findCauseOfDenial(Demotions.SendRight right) {
+    private @Nullable StateEvent findCauseOfDenial(Demotions.SendRight right, int frontier) {
         String sender = right.userId();
         RoomState state = room.getCurrentState();
         StateEvent member = state.get(EventTypes.MEMBER, sender);
@@ -108,8 +108,22 @@ final class Evasions {
         if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        return right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)
-                ? null
-                : demotions.findDemotion(right);
+        if (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)) {
+            return null;
+        }
+        StateEvent demotion = demotions.findDemotion(right);
+        return demotion != null && room.getStateGraph().ignoresEvent(frontier, demotion)
+                ? demotion
+                : findOverridingLevels(state, frontier);
+    }
+
+    /** For a right from power levels that lost their key: the oldest winning ones outside the past of {@code frontier}. */
+    private @Nullable StateEvent findOverridingLevels(RoomState state, int frontier) {
+        Predicate<@Nullable StateEvent> isIgnored =
+                levels -> levels != null && !room.getStateGraph().includesEvent(frontier, levels);
+        StateEvent current = state.get(EventTypes.POWER_LEVELS, "");
+        return current != null && isIgnored.test(current)
+                ? current.skipInLineage(levels -> isIgnored.test(levels.getReplacedEvent()))
+                : null;
     }
 }

@@ -100,10 +100,12 @@ final class LocalRevocation {
         return Stream.of(
                         findLaterGrant(
                                 state.get(EventTypes.POWER_LEVELS, ""),
-                                before -> kind.hasLevel(before, revocation, target, value)),
+                                before -> kind.hasLevel(before, revocation, target, value),
+                                this::lacksUnrevokedPromotion),
                         findLaterGrant(
                                 state.get(EventTypes.MEMBER, sender),
-                                before -> before.getMembership(sender) == Membership.JOIN))
+                                before -> before.getMembership(sender) == Membership.JOIN,
+                                _ -> false))
                 .filter(grant ->
                         grant != null && view.getRevocations().getRepairEvents().findRevocationId(grant) == null)
                 .map(grant -> getStateBefore(grant).get(revocation.getType(), revocation.getStateKey()))
@@ -112,17 +114,28 @@ final class LocalRevocation {
 
     /**
      * Of the revocation's descendants in the lineage of {@code current}, returns one that gave the sender a right that the
-     * state before the oldest of them lacks. Returns null if that state has the right, or without such descendants.
+     * state before the oldest of them lacks. Returns null if that state has the right or passes {@code isExempt}, or without
+     * such descendants.
      */
-    private @Nullable StateEvent findLaterGrant(@Nullable StateEvent current, Predicate<RoomState> hasRight) {
+    private @Nullable StateEvent findLaterGrant(
+            @Nullable StateEvent current, Predicate<RoomState> hasRight, Predicate<RoomState> isExempt) {
         Predicate<@Nullable StateEvent> isLater = event -> event != null && descendsFrom(event, revocation);
         if (current == null || !isLater.test(current)) {
             return null;
         }
         StateEvent oldest = requireNonNull(current.skipInLineage(event -> isLater.test(event.getReplacedEvent())));
-        return hasRight.test(getStateBefore(oldest))
+        return hasRight.or(isExempt).test(getStateBefore(oldest))
                 ? null
                 : current.skipInLineage(event -> isLater.test(event) && hasRight.test(getStateBefore(event)));
+    }
+
+    /** Returns whether the sender's level in {@code state} is lower only because a promotion lost its key. */
+    private boolean lacksUnrevokedPromotion(RoomState state) {
+        long level = getStateBefore(revocation).getPowerLevels().getUserLevel(revocation.getSender());
+        return state.getPowerLevels().getUserLevel(revocation.getSender()) < level
+                && !view.getRevocations()
+                        .getPromotions()
+                        .hasRevokedPromotion(room.getEvent(revocation.getPosition()), level, (_, _) -> true);
     }
 
     private RoomState getStateBefore(StateEvent event) {

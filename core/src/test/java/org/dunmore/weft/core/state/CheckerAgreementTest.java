@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assumptions.abort;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Compares the ranked replay with the checker's, which was written from docs/resolution.md alone. */
 class CheckerAgreementTest {
@@ -17,10 +19,20 @@ class CheckerAgreementTest {
 
     @Test
     void agreesOnRandomGraphs(@TempDir Path directory) throws IOException, InterruptedException {
+        assertAgreement(directory, RandomGraphExport::exportGraph);
+    }
+
+    @Test
+    void agreesOnModeratedSplitsWithForks(@TempDir Path directory) throws IOException, InterruptedException {
+        assertAgreement(directory, RandomGraphExport::exportModeratedGraph);
+    }
+
+    private static void assertAgreement(Path directory, IntFunction<ObjectNode> exporter)
+            throws IOException, InterruptedException {
         Path graphs = Files.write(
                 directory.resolve("graphs.jsonl"),
                 IntStream.range(0, GRAPH_COUNT)
-                        .mapToObj(seed -> RandomGraphExport.exportGraph(seed).toString())
+                        .mapToObj(seed -> exporter.apply(seed).toString())
                         .toList());
         Process checker = startChecker(graphs);
 

@@ -11,13 +11,20 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.ModerationHistory.Node;
 import org.junit.jupiter.api.Test;
 
-/** Properties of the ranked replay that need no exemption for a revocation, on random splits. */
+/** Properties of the ranked replay on random splits, and on forks after the creator has edited the healed levels. */
 class ForkPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.revocation.seeds", 2000);
 
     @Test
     void forksGiveNoRightThatTheCurrentLevelsDeny() {
         assertThat(IntStream.range(0, SEED_COUNT).filter(ForkPropertyTest::keepsForkWithoutLevel))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
+    void forksRemoveNoUserWhomTheCreatorPromoted() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(ForkPropertyTest::keepsForkAgainstPromotedUser))
                 .as("failing seeds")
                 .isEmpty();
     }
@@ -32,6 +39,7 @@ class ForkPropertyTest {
     static boolean keepsForkWithoutLevel(int seed) {
         ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2, true);
         PowerLevels levels = history.resolvedState.getPowerLevels();
+        history.setLevel("@unrelated:s", 0);
         int forkIndex = history.nodes.size();
         USERS.stream()
                 .filter(userId -> levels.getUserLevel(userId) < levels.getRequiredLevel(EventTypes.POWER_LEVELS, true))
@@ -44,6 +52,25 @@ class ForkPropertyTest {
                 .map(node -> node.event)
                 .anyMatch(event -> state.eventIndexes.contains(event.index)
                         && levels.getUserLevel(event.getSender()) < Restrictions.computeThreshold(event, levels));
+    }
+
+    static boolean keepsForkAgainstPromotedUser(int seed) {
+        ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2);
+        String target = USERS.getLast();
+        PowerLevels levels = history.resolvedState.getPowerLevels();
+        long targetLevel = Math.max(50, levels.getUserLevel(target) + 1);
+        history.setLevel(target, targetLevel);
+        int forkIndex = history.nodes.size();
+        USERS.stream()
+                .filter(userId -> !userId.equals(target) && levels.getUserLevel(userId) <= targetLevel)
+                .forEach(userId ->
+                        history.appendForks(userId, 60, body -> body.stateKey().endsWith(target)));
+        RoomState state = history.resolveAllEvents();
+        return history.nodes.stream()
+                .skip(forkIndex)
+                .anyMatch(node -> Restrictions.hasTarget(node.event)
+                        && !node.descendsFrom(history.nodes.get(forkIndex - 1))
+                        && state.eventIndexes.contains(node.event.index));
     }
 
     /** Only a higher user's demotion binds. Through {@code users_default}, a level can also rise above that of the sender. */

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Rights that end in the ranked replay without a demotion, and events that a later merge makes live again. */
@@ -23,6 +24,7 @@ class LostLevelsTest {
     private static final String USER = "@user:east";
     private static final String TARGET = "@target:home";
     private static final String TOPIC = "m.room.topic";
+    private static final String PROMOTION = "{'users':{'@user:east':50}}";
     private static final String LEVELS =
             "{'users':{'@admin:north':100,'@peer:south':100,'@mod:west':50,'@target:home':-1}}";
 
@@ -34,9 +36,9 @@ class LostLevelsTest {
     @ValueSource(strings = {"{'users':{'@user:east':100}}", "{'users_default':100}", "{'ban':0}"})
     void lostLevelsAuthorizeNoBan(String edit) {
         int lost = setLevels(base, ADMIN, edit);
-        int winner = setLevels(base, CREATOR, "{}");
+        int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));
 
-        assertThat(resolveBranches(winner, banUser(lost, USER, TARGET)).getMembership(TARGET))
+        assertThat(resolveBranches(witness, banUser(lost, USER, TARGET)).getMembership(TARGET))
                 .isEqualTo(Membership.JOIN);
     }
 
@@ -45,7 +47,7 @@ class LostLevelsTest {
     void lostThresholdAuthorizesNoTopic(String edit) {
         int lost = setLevels(base, ADMIN, edit);
 
-        assertThat(resolveBranches(setLevels(base, CREATOR, "{}"), setTopic(lost, USER))
+        assertThat(resolveBranches(appendWitness(lost, setLevels(base, CREATOR, "{}")), setTopic(lost, USER))
                         .get(TOPIC, ""))
                 .isNull();
     }
@@ -53,19 +55,86 @@ class LostLevelsTest {
     @ParameterizedTest
     @ValueSource(strings = {"user:@admin:north", "server:north"})
     void lostDemotionAuthorizesNoSealOfItsTarget(String stateKey) {
-        setLevels(base, ADMIN, "{'users':{'@admin:north':0}}");
+        int lost = setLevels(base, ADMIN, "{'users':{'@admin:north':0}}");
         int sealed = room.acceptEvent(createBody(MODERATOR, EventTypes.SEAL, stateKey, "{'sealed':true}"));
 
-        assertThat(resolveBranches(setLevels(base, CREATOR, "{}"), sealed).get(EventTypes.SEAL, stateKey))
+        assertThat(resolveBranches(appendWitness(lost, setLevels(base, CREATOR, "{}")), sealed)
+                        .get(EventTypes.SEAL, stateKey))
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {PEER, CREATOR})
+    void keepsChangesOfASplitUnderALostPromotion(String winningSender) {
+        int changed = setTopic(banUser(setLevels(base, ADMIN, PROMOTION), USER, TARGET), USER);
+        int winner = setLevels(base, winningSender, "{}");
+        RoomState state = resolveBranches(appendWitness(changed, winner), setTopic(base, ADMIN));
+
+        assertThat(state.getPowerLevels().getUserLevel(USER)).isZero();
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void keepsABanThatALaterEditOfTheWinningLevelsPermits() {
+        int lost = setLevels(base, ADMIN, PROMOTION);
+        int winner = setLevels(setLevels(base, CREATOR, "{}"), PEER, PROMOTION);
+        int witness = banUser(room.mergeBranches(lost, winner), CREATOR, "@unrelated:home");
+
+        assertThat(resolveBranches(witness, banUser(lost, USER, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    @ExpectedToFail("without a witness, a fork after the heal gives the same graph as a ban in the split")
+    void lostPromotionAuthorizesNoBanAfterAHealWithoutModeration() {
+        int lost = setLevels(base, ADMIN, PROMOTION);
+        int healed = setTopic(room.mergeBranches(lost, setLevels(base, CREATOR, "{}")), CREATOR);
+
+        assertThat(resolveBranches(healed, banUser(lost, USER, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.JOIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {USER, MODERATOR})
+    void anotherEditOnTheForkEvadesNoWitness(String editor) {
+        String promotion = "{'users':{'@user:east':100}}";
+        int lost = setLevels(base, ADMIN, promotion);
+        int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));
+        int edited = setLevels(lost, editor, promotion);
+
+        assertThat(resolveBranches(setTopic(room.mergeBranches(witness, edited), PEER), banUser(edited, USER, TARGET))
+                        .getMembership(TARGET))
+                .isEqualTo(Membership.JOIN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostRankOutranksNoPromotionOfTheTarget(boolean isAfterHeal) {
+        int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
+        int winner = setLevels(base, PEER, "{}");
+        int promoted = setLevels(
+                isAfterHeal ? room.mergeBranches(lost, winner) : winner, PEER, "{'users':{'@target:home':100}}");
+
+        assertThat(resolveBranches(promoted, banUser(lost, MODERATOR, TARGET)).getMembership(TARGET))
+                .isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void canceledRankOutranksNoPromotionOfTheTarget() {
+        int canceled = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
+        int promoted = setLevels(banUser(base, CREATOR, ADMIN), CREATOR, "{'users':{'@target:home':75}}");
+
+        assertThat(resolveBranches(promoted, banUser(canceled, MODERATOR, TARGET))
+                        .getMembership(TARGET))
+                .isEqualTo(Membership.JOIN);
     }
 
     @Test
     void keepsABanThatNeedsNoLostLevels() {
         int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
-        int winner = setLevels(base, CREATOR, "{}");
+        int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));
 
-        assertThat(resolveBranches(winner, banUser(lost, MODERATOR, TARGET)).getMembership(TARGET))
+        assertThat(resolveBranches(witness, banUser(lost, MODERATOR, TARGET)).getMembership(TARGET))
                 .isEqualTo(Membership.BAN);
     }
 
@@ -82,8 +151,8 @@ class LostLevelsTest {
     void userCannotRestoreAPromotionThatLostToAnEqualRank() {
         String promotion = "{'users':{'@user:east':100}}";
         int lost = setLevels(base, ADMIN, promotion);
-        int winner = setLevels(base, PEER, "{}");
-        RoomState state = resolveBranches(winner, banUser(setLevels(lost, USER, promotion), USER, TARGET));
+        int witness = appendWitness(lost, setLevels(base, PEER, "{}"));
+        RoomState state = resolveBranches(witness, banUser(setLevels(lost, USER, promotion), USER, TARGET));
 
         assertThat(state.getPowerLevels().getUserLevel(USER)).isZero();
         assertThat(state.getMembership(TARGET)).isEqualTo(Membership.JOIN);
@@ -138,13 +207,18 @@ class LostLevelsTest {
         IntStream.range(0, eventCount).forEach(index -> {
             int lost = setLevels(tips[0], ADMIN, "{'users':{'@user:east':50}}");
             tips[index + 1] = banUser(lost, USER, TARGET);
-            tips[0] = setLevels(tips[0], CREATOR, "{}");
+            tips[0] = appendWitness(lost, setLevels(tips[0], CREATOR, "{}"));
         });
         room.mergeBranches(tips);
         long workBefore = room.graph.getWorkCount();
 
         assertThat(room.getState().getMembership(TARGET)).isEqualTo(Membership.JOIN);
         assertThat(room.graph.getWorkCount() - workBefore).isLessThan(10L * room.graph.graph.size());
+    }
+
+    /** Has an administrator ban an unrelated user after the heal. */
+    private int appendWitness(int lost, int winner) {
+        return banUser(room.mergeBranches(lost, winner), PEER, "@unrelated:home");
     }
 
     /** Writes {@link #LEVELS} with the properties and the entries of {@code edit}. */

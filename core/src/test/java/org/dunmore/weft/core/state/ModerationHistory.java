@@ -37,7 +37,7 @@ final class ModerationHistory {
 
     private final Random random;
     private final boolean editsDefaults;
-    private final List<EventBody> bodies = new ArrayList<>();
+    final List<EventBody> bodies = new ArrayList<>();
     private final StateGraph graph = new StateGraph(new MemoryStore(), 1);
 
     /** An accepted state event. {@code past} holds the indexes of its ancestors. */
@@ -46,7 +46,7 @@ final class ModerationHistory {
         final StateEvent event;
         final RoomState before;
         final boolean isSealInForce;
-        private final BitSet past;
+        final BitSet past;
 
         Node(StateEvent event, RoomState before, BitSet past, boolean isSealInForce) {
             index = event.getPosition();
@@ -66,6 +66,12 @@ final class ModerationHistory {
 
         boolean setsLevels() {
             return event.getType().equals(EventTypes.POWER_LEVELS);
+        }
+
+        /** Returns whether {@code levels} is in the lineage of the power levels before this event. */
+        boolean citesLevels(Node levels) {
+            StateEvent own = before.get(EventTypes.POWER_LEVELS, "");
+            return own != null && own.hasInLineage(levels.event);
         }
 
         boolean hasSameKey(Node other) {
@@ -126,6 +132,24 @@ final class ModerationHistory {
     /** Has the creator ban {@code userId} after all events. */
     void banUser(String userId) {
         appendIfAuthorized(listAllEvents(), createMemberBody(CREATOR, userId, "ban"));
+    }
+
+    /** Has the creator set the level of {@code userId} after all events. */
+    void setLevel(String userId, long level) {
+        ObjectNode content = readLevels(resolveAllEvents());
+        content.withObjectProperty("users").put(userId, level);
+        appendIfAuthorized(listAllEvents(), createBody(CREATOR, EventTypes.POWER_LEVELS, "", content.toString()));
+    }
+
+    /** Returns whether a restricting event that does not follow {@code node} saw power levels of its lineage lose. */
+    boolean hasWitness(Node node) {
+        return nodes.stream()
+                .filter(other -> Restrictions.isRestricting(other.event) && !other.descendsFrom(node))
+                .anyMatch(other -> nodes.stream()
+                        .anyMatch(levels -> levels.setsLevels()
+                                && other.descendsFrom(levels)
+                                && node.citesLevels(levels)
+                                && !other.citesLevels(levels)));
     }
 
     /** Has {@code sender} try {@code count} random events, each of which cites one or two random events. */
@@ -221,10 +245,13 @@ final class ModerationHistory {
         };
     }
 
+    private ObjectNode readLevels(RoomState state) {
+        int position = state.get(EventTypes.POWER_LEVELS, "").getPosition();
+        return (ObjectNode) Json.MAPPER.readTree(bodies.get(position).content());
+    }
+
     private EventBody generateLevelEdit(String sender, String target, RoomState state) {
-        byte[] current =
-                bodies.get(state.get(EventTypes.POWER_LEVELS, "").getPosition()).content();
-        ObjectNode content = (ObjectNode) Json.MAPPER.readTree(current);
+        ObjectNode content = readLevels(state);
         long level = LEVELS[random.nextInt(LEVELS.length)];
         switch (random.nextInt(8)) {
             case 0, 1 -> content.put("users_default", level);

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.state;
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Event;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -40,6 +41,33 @@ public final class RandomGraphExport {
                     .sorted()
                     .forEach(line.putArray("state_before")::add);
             generator.streamCanceledPositions(event).forEach(line.putArray("canceled_before")::add);
+        }
+        return graph;
+    }
+
+    /** Exports a {@link ModerationHistory} with forks after its heal, in which lost power levels have witnesses. */
+    static ObjectNode exportModeratedGraph(int seed) {
+        ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 3, seed % 2 == 0);
+        history.setLevel(ModerationHistory.USERS.getLast(), 25 * (seed % 5));
+        ModerationHistory.USERS.stream().skip(1).forEach(userId -> history.appendForks(userId, 6));
+        history.setLevel(ModerationHistory.USERS.getLast(), 0);
+        ObjectNode graph = Json.MAPPER.createObjectNode().put("seed", seed);
+        ArrayNode events = graph.putArray("events");
+        for (ModerationHistory.Node node : history.nodes) {
+            ObjectNode line = events.addObject()
+                    .put("id", node.event.getId().toString())
+                    .put("format", Event.CURRENT_FORMAT)
+                    .put("timestamp", node.event.getTimestamp())
+                    .put("sender", node.event.getSender())
+                    .put("type", node.event.getType())
+                    .put("state_key", node.event.getStateKey())
+                    .put("accepted", true)
+                    .set(
+                            "content",
+                            Json.MAPPER.readTree(history.bodies.get(node.index).content()));
+            node.past.stream().forEach(line.putArray("cited")::add);
+            node.before.eventIndexes.toList().intStream().forEach(line.putArray("state_before")::add);
+            node.before.marks.canceled().toList().intStream().forEach(line.putArray("canceled_before")::add);
         }
         return graph;
     }

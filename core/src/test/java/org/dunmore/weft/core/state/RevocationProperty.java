@@ -38,7 +38,7 @@ final class RevocationProperty {
     enum Exemption {
         /** A concurrent event revokes its sender, or an invite, join, join rule or promotion that its sender needs. */
         SENDER_REVOKED,
-        /** Concurrent levels of at least its rank give its sender a lower level. */
+        /** Concurrent levels of at least its rank give its sender a lower level. In a ranked room, a mere lost promotion needs a witness. */
         SENDER_LOWERED,
         /** Concurrent levels of a higher rank promote its target to its rank, or raise the ban level above it. */
         FORBIDDEN_BY_HIGHER_USER,
@@ -46,8 +46,8 @@ final class RevocationProperty {
         LEVELS_REVOKED,
         /** Its sender, or their inviter, joined uninvited while a higher user, or any after their removal, closed the room, and that join is canceled. */
         SENDER_EXCLUDED,
-        /** It needs power levels that lost their key, and concurrent ones in the resolved lineage forbid it. */
-        LEVELS_LOST,
+        /** It needs power levels that lost their key, the resolved lineage forbids it, and an event that it ignores saw them lose. */
+        LOSS_WITNESSED,
         /** Its target had lowered their own level, and concurrently acts at a former level of at least its rank. It must still hold. */
         TARGET_SELF_LOWERED
     }
@@ -224,8 +224,8 @@ final class RevocationProperty {
                 .toList();
         if (hasRevokedAuthority(revocation.event, false, new HashSet<>())) {
             return Exemption.SENDER_REVOKED;
-        } else if (concurrentLevels.stream()
-                .anyMatch(node -> node.getLevelAfter(revocation.event.getSender()) < rank)) {
+        } else if (concurrentLevels.stream().anyMatch(node -> node.getLevelAfter(revocation.event.getSender()) < rank)
+                && (!isRanked() || history.hasWitness(revocation) || hasDisputedLevels(revocation, target))) {
             return Exemption.SENDER_LOWERED;
         } else if (concurrentLevels.stream()
                 .filter(node -> node.getRank() > rank)
@@ -243,8 +243,8 @@ final class RevocationProperty {
         if (isExcluded(revocation.before.get(EventTypes.MEMBER, revocation.event.getSender()))) {
             return Exemption.SENDER_EXCLUDED;
         }
-        if (needsLostLevels(revocation)) {
-            return Exemption.LEVELS_LOST;
+        if (needsLostLevels(revocation) && history.hasWitness(revocation)) {
+            return Exemption.LOSS_WITNESSED;
         }
         if (streamLevels(revocation)
                 .filter(levels -> levels.event.getSender().equals(target) && levels.compareLevel(target) < 0)
@@ -255,6 +255,15 @@ final class RevocationProperty {
             return Exemption.TARGET_SELF_LOWERED;
         }
         return null;
+    }
+
+    /** Returns whether the levels of {@code node} are canceled, or concurrent ones lower its sender or raise its target. */
+    private boolean hasDisputedLevels(Node node, String target) {
+        return streamLevels(node).anyMatch(levels -> isCanceled(levels.event))
+                || nodes.stream()
+                        .filter(node::isConcurrent)
+                        .anyMatch(other ->
+                                other.compareLevel(node.event.getSender()) < 0 || other.compareLevel(target) > 0);
     }
 
     private boolean isRanked() {

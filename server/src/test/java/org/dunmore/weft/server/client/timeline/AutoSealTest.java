@@ -44,6 +44,19 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
+    void sealsAUserWhoPostsUnderAPromotionThatLostItsKey() {
+        String levels = "{'events_default':10,'users':{'%s':100,'%s':%d}}";
+        creator.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 0));
+        healServers();
+        carol.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 10));
+        creator.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 0));
+        evadeUntilSealed();
+        sendFromBob("void");
+
+        assertTextsAfterEvasion();
+    }
+
+    @Test
     void doesNotSealForEventsThatArriveUntilTheOfferEnds() {
         creator.setMembership(room, bob, "ban");
         sendFromBob("first");

@@ -142,6 +142,32 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
+    void keepsTheBanOfAUserWhosePromotionLostItsKey() {
+        setLevel(eastAdmin, member, 50);
+        member.setMembership(room, bystander, "ban");
+        setLevel(creator, moderator, 60);
+        settleServers();
+
+        assertThat(getLevel(member)).isZero();
+        assertThat(getMembership(bystander)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void repeatsABanThatAWitnessCanceledOnceThePromotionIsRepeated() {
+        setLevel(eastAdmin, member, 50);
+        setLevel(creator, moderator, 60);
+        west.pullFrom(east, room);
+        setLevel(creator, moderator, 65);
+        member.setMembership(room, bystander, "ban");
+        settleServers();
+        assertThat(getMembership(bystander)).isEqualTo(Membership.JOIN);
+        setLevel(eastAdmin, member, 50);
+        settleServers();
+
+        assertThat(getMembership(bystander)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
     void promotionThatLostItsKeyAuthorizesNoRedaction() {
         EventId reportId = creator.sendText(room, "report");
         exchangeEvents();
