@@ -170,7 +170,7 @@ function findRepairViolation(room, revocations, keyEvents, repair) {
     const { getValue, demotedUser } = restriction;
     if (getValue(repair) >= getValue(repair.replaced)) continue;
     if (isContested(revocation)) return "acts for a sender with a concurrent revocation";
-    const lapses = listLapses(room, createLookupBefore(room, repair), restriction);
+    const lapses = listLapses(room, revocations, createLookupBefore(room, repair), restriction);
     if (lapses.some((results) => results.length > 0 && !results.includes(false))) return "repeats a lapsed revocation";
     const lifts = listLifts(room, restriction, pastEvents).filter((lift) => getValue(lift) > getValue(repair));
     if (lifts.some((lift) => !hasRevokedSource(room, revocations, repair, lift, demotedUser))) {
@@ -201,11 +201,27 @@ function createLookupBefore({ stateGraph: { table } }, event) {
 }
 
 /**
+ * Whether `levelsEvent` lacks a promotion that the sender of `revocation` had, although nobody revoked its source.
+ * @param {Room} room @param {Revocations} revocations @param {StateEvent} revocation @param {StateEvent | undefined} levelsEvent
+ */
+function lostOnlyItsKey(room, revocations, revocation, levelsEvent) {
+  /** @param {StateEvent | undefined} event */
+  const getLevel = (event) => room.stateGraph.rules?.getUserLevel(event?.content, revocation.sender) ?? 0;
+  const level = getLevel(revocation.levelsEvent);
+  return (
+    getLevel(levelsEvent) < level &&
+    listPromotionChain(room, revocation.levelsEvent, revocation.sender, level)
+      .flatMap((promotion) => revocations.listForStateEvent(promotion))
+      .every((other) => revocation.hasAncestor(other))
+  );
+}
+
+/**
  * For the sender's level and membership in a state, tells for each event that gave back the right to repeat a
  * revocation whether it lets the revocation lapse.
- * @param {Room} room @param {Lookup} lookup @param {Restriction} restriction @returns {boolean[][]}
+ * @param {Room} room @param {Revocations} revocations @param {Lookup} lookup @param {Restriction} restriction @returns {boolean[][]}
  */
-function listLapses(room, lookup, restriction) {
+function listLapses(room, revocations, lookup, restriction) {
   const { revocation, getValue } = restriction;
   const memberEvent = lookup(MEMBER, revocation.sender);
   return [lookup(POWER_LEVELS, ""), memberEvent].map((current) => {
@@ -220,7 +236,10 @@ function listLapses(room, lookup, restriction) {
     const laterEvents = [];
     for (let event = current; event?.hasAncestor(revocation); event = event.replaced) laterEvents.push(event);
     const hadRights = laterEvents.map(hadRight);
-    if (hadRights.at(-1)) return [];
+    const oldestEvent = laterEvents.at(-1);
+    if (!oldestEvent || hadRights.at(-1)) return [];
+    if (oldestEvent.type === POWER_LEVELS && lostOnlyItsKey(room, revocations, revocation, oldestEvent.replaced))
+      return [];
     return laterEvents
       .filter((_, index) => !hadRights[index] && (index === 0 || hadRights[index - 1]))
       .map(
@@ -266,6 +285,7 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
   report.addCount("power_events");
   const current = room.stateGraph.getStateEvent(replica.frontier, revocation.type, revocation.stateKey);
   if (current?.hasInLineage(revocation)) return;
+  const { revocations } = possibleModeration[room.index];
   for (const restriction of listRestrictions(room, revocation)) {
     const { getValue } = restriction;
     if (getValue(current) <= getValue(revocation)) continue;
@@ -275,13 +295,13 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
     /** @type {Lookup} */
     const lookup = (type, stateKey) => room.stateGraph.getStateEvent(replica.frontier, type, stateKey);
     const isDue =
-      isRepeatable(room, lookup, restriction) && !listLapses(room, lookup, restriction).flat().includes(true);
+      isRepeatable(room, lookup, restriction) &&
+      !listLapses(room, revocations, lookup, restriction).flat().includes(true);
     if (!isLive && !isDue) continue;
     const { demotedUser } = restriction;
     const isRemoval = demotedUser !== undefined && revocation.content.users?.[demotedUser] === undefined;
     if (isRemoval && getValue(current) <= (current?.content.users_default ?? 0)) continue;
     const keyEvents = eventsByKey.get(revocation.keyIndex) ?? [];
-    const { revocations } = possibleModeration[room.index];
     const lifts = listLifts(room, restriction, keyEvents).filter((lift) => getValue(lift) >= getValue(current));
     if (lifts.some((lift) => !isCanceledLift(room, revocations, keyEvents, lift, current))) continue;
     if (revocations.listForStateEvent(revocation).length > 0) continue;

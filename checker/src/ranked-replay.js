@@ -4,7 +4,15 @@ import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";
 import { addBits, hasBit, removeBits, uniteBits, visitDifferences } from "./persistent-array.js";
 import { findDisputedKeys, findRegion } from "./replay-region.js";
-import { getMembership, getStrength, isIncrease, isOwnMemberEvent, isRemoval, isRestricting } from "./restrictions.js";
+import {
+  getMembership,
+  getStrength,
+  hasTarget,
+  isIncrease,
+  isOwnMemberEvent,
+  isRemoval,
+  isRestricting,
+} from "./restrictions.js";
 import { hasEmptyKey } from "./state.js";
 
 /** @typedef {import("./state.js").StateEvent} StateEvent */
@@ -112,28 +120,39 @@ export class RankedReplay {
     const removalsByTarget = new Map();
     for (const event of active) if (isRemoval(event)) appendToList(removalsByTarget, event.stateKey, event);
 
+    /** @param {StateEvent} event */
+    const listIgnoredLevels = (event) =>
+      this.#getRank(event) < roundRank ? listLevels(event).filter((other) => ignoresEvent(event, other)) : [];
+    /** Step 3. @param {StateEvent} event */
+    const isRestricted = (event) =>
+      !isOwnMemberEvent(event) &&
+      listIgnoredLevels(event).some((other) => restrictions.forbidsEvent(other, event, this.#getRank(event)));
+
     // Steps 1 to 3 read no result of another event, so one pass serves them all.
     for (const event of this.region.filter((other) => this.#isLive(other))) {
-      const ignoredLevels =
-        this.#getRank(event) < roundRank ? listLevels(event).filter((other) => ignoresEvent(event, other)) : [];
-      if (ignoredLevels.some((other) => restrictions.findDemotedLevel(other, event) < this.#getRank(event))) {
+      if (
+        listIgnoredLevels(event).some((other) => restrictions.findDemotedLevel(other, event) < this.#getRank(event))
+      ) {
         this.#lowerRank(event, restrictions.getNeed(event));
       }
       const userIds = getMembership(event) === "invite" ? [event.sender, event.stateKey] : [event.sender];
       if (
         userIds.some((userId) => removalsByTarget.get(userId)?.some((other) => ignoresEvent(event, other))) ||
-        (!isOwnMemberEvent(event) &&
-          ignoredLevels.some((other) => restrictions.forbidsEvent(other, event, this.#getRank(event))))
+        isRestricted(event)
       ) {
         this.#cancelEvent(event);
       }
     }
 
-    const levelList = this.#listWinningLineage(POWER_LEVELS).filter((event) => active.has(event));
-    for (const event of this.region) {
-      if (this.#isLive(event) && this.#getRank(event) <= roundRank) this.#applyWinningLevels(event, levelList);
-    }
+    this.#applyWinningLevels(active, roundRank);
+    this.#authorizeEvents(active, roundRank);
+    const canceledCount = this.#canceled.size;
+    for (const event of this.region) if (this.#isLive(event) && isRestricted(event)) this.#cancelEvent(event);
+    if (this.#canceled.size > canceledCount) this.#authorizeEvents(active, roundRank);
+  }
 
+  /** Step 5 of a sweep. @param {Set<StateEvent>} active @param {number} roundRank */
+  #authorizeEvents(active, roundRank) {
     const joinRuleList = this.#listWinningLineage(JOIN_RULES);
     for (const event of this.region) {
       if (this.#isLive(event) && !this.#passesAuthorization(event, joinRuleList, active, roundRank)) {
@@ -149,16 +168,55 @@ export class RankedReplay {
     return this.#listLiveLineage(this.#findWinner(keyIndex)).filter((event) => eventsInRegion.has(event));
   }
 
-  /** Step 4 of a sweep. @param {StateEvent} event @param {StateEvent[]} levelList */
-  #applyWinningLevels(event, levelList) {
-    const levelsEvent = levelList.find((other) => !other.hasAncestor(event));
-    if (!levelsEvent || levelsEvent.sender === event.sender || !isConcurrent(event, levelsEvent)) return;
-    const level = this.restrictions.rules.getUserLevel(levelsEvent.content, event.sender);
-    this.#lowerRank(event, level);
-    if (this.restrictions.withholdsRight(levelsEvent, event, level)) this.#cancelEvent(event);
+  /** Step 4 of a sweep. @param {Set<StateEvent>} active @param {number} roundRank */
+  #applyWinningLevels(active, roundRank) {
+    const winner = this.#findWinner(this.table.getKeyIndex(POWER_LEVELS, ""));
+    const levelList = this.#listWinningLineage(POWER_LEVELS);
+    /** @param {StateEvent | undefined} event */
+    const isWinning = (event) => event !== undefined && winner?.hasInLineage(event) === true;
+    const witnesses = [...active].filter(
+      (event) => this.#isLive(event) && this.#getRank(event) >= roundRank && isWinning(event.levelsEvent),
+    );
+    for (const event of this.region) {
+      if (!this.#isLive(event) || this.#getRank(event) > roundRank) continue;
+      const visibleEvents = levelList.filter((other) => !other.hasAncestor(event));
+      const activeEvent = visibleEvents.find((other) => active.has(other));
+      if (!activeEvent || activeEvent.sender === event.sender || event.levelsEvent?.hasInLineage(activeEvent)) continue;
+      const lostEvents = this.#listLiveLineage(event.levelsEvent).filter((other) => !isWinning(other));
+      const source = lostEvents.find((other) => this.#getRank(other) >= roundRank) ?? lostEvents.at(-1);
+      const isSpared = source && !witnesses.some((other) => other.hasAncestor(source) && !other.hasAncestor(event));
+      this.#applyLevels(event, activeEvent, visibleEvents[0], isSpared === true);
+    }
   }
 
-  /** Step 5 of a sweep. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
+  /**
+   * Steps 2 to 4 of the winning levels.
+   * @param {StateEvent} event @param {StateEvent} activeEvent @param {StateEvent} newestEvent
+   * @param {boolean} isSpared Whether `event` has lost levels without a witness.
+   */
+  #applyLevels(event, activeEvent, newestEvent, isSpared) {
+    const { restrictions } = this;
+    /** @param {StateEvent | undefined} levelsEvent */
+    const getLevel = (levelsEvent) => restrictions.rules.getUserLevel(levelsEvent?.content, event.sender);
+    const level = Math.max(getLevel(activeEvent), getLevel(newestEvent));
+    const sharedEvent = event.levelsEvent?.skipLineage((other) => !activeEvent.hasInLineage(other));
+    /** @param {number} rank */
+    const losesTarget = (rank) =>
+      restrictions.exceedsTarget(event, rank, sharedEvent) && !restrictions.exceedsTarget(event, rank, activeEvent);
+    const isRevoked =
+      level < getLevel(sharedEvent) || (hasTarget(event) && [this.#getRank(event), level + 1].some(losesTarget));
+    if (isSpared && !isRevoked) return;
+    this.#lowerRank(event, level);
+    /** @param {StateEvent} levelsEvent */
+    const forbidsEvent = (levelsEvent) =>
+      restrictions.withholdsLevel(levelsEvent, event) ||
+      (hasTarget(event) &&
+        event.levelsEvent !== sharedEvent &&
+        ![levelsEvent, sharedEvent].some((other) => restrictions.exceedsTarget(event, getLevel(levelsEvent), other)));
+    if (forbidsEvent(activeEvent) && forbidsEvent(newestEvent)) this.#cancelEvent(event);
+  }
+
+  /** Steps 5.1 to 5.4. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
   #passesAuthorization(event, joinRuleList, active, roundRank) {
     const { rules } = this.restrictions;
     let isSenderAmbiguous = false;

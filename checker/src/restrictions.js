@@ -47,6 +47,9 @@ function findTargetUser(event) {
   return event.isPowerEvent && event.type === MEMBER ? event.stateKey : undefined;
 }
 
+/** @param {StateEvent} event */
+export const hasTarget = (event) => event.type === SEAL || findTargetUser(event) !== undefined;
+
 /** The thresholds of an event that is no own member event, without its entry in `events`. @param {StateEvent} event @returns {(keyof DEFAULT_THRESHOLDS)[]} */
 function listThresholds(event) {
   const membership = getMembership(event);
@@ -147,21 +150,19 @@ export class Restrictions {
     );
   }
 
-  /** The conditions of step 4 of a sweep. @param {StateEvent} levelsEvent @param {StateEvent} event @param {number} level */
-  withholdsRight(levelsEvent, event, level) {
+  /** @param {StateEvent} event @param {number} level @param {StateEvent | undefined} levelsEvent */
+  exceedsTarget(event, level, levelsEvent) {
+    return event.type === SEAL
+      ? this.rules.exceedsSealTarget(event.stateKey, level, levelsEvent?.content)
+      : level > this.rules.getUserLevel(levelsEvent?.content, event.stateKey);
+  }
+
+  /** Whether the sender's level in `levelsEvent` is below the need or a threshold of `event`. @param {StateEvent} levelsEvent @param {StateEvent} event */
+  withholdsLevel({ content: levels }, event) {
     if (isOwnMemberEvent(event)) return false;
-    const levels = levelsEvent.content;
     const thresholds = listThresholds(event).map((name) => getThreshold(levels, name));
     if (hasRequiredLevel(event)) thresholds.push(getRequiredLevel(levels, event.type));
-    if (level < Math.max(this.getNeed(event), ...thresholds)) return true;
-    const hasTarget = event.type === SEAL || findTargetUser(event) !== undefined;
-    if (!hasTarget || !event.levelsEvent || levelsEvent.hasInLineage(event.levelsEvent)) return false;
-    const sharedEvent = event.levelsEvent.skipLineage((other) => !levelsEvent.hasInLineage(other));
-    return ![levels, sharedEvent?.content].some((content) =>
-      event.type === SEAL
-        ? this.rules.exceedsSealTarget(event.stateKey, level, content)
-        : level > this.rules.getUserLevel(content, event.stateKey),
-    );
+    return this.rules.getUserLevel(levels, event.sender) < Math.max(this.getNeed(event), ...thresholds);
   }
 
   /** @param {StateEvent} levelsEvent @param {StateEvent} event */
