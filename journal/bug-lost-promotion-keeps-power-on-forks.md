@@ -8,13 +8,13 @@ Their hostile server later forked from the promotion, and its bans and join rule
 **Fix.** Step 4 of a sweep checks each event against the newest winning power levels that do not follow it (`LevelLineage`). Between equal ranks the shorter lineage now wins,
 or a user with a lost promotion to that rank could win the key with one later edit. Redactions of other servers' events needed no change: rule 4.3 of docs/history.md reads the winning lineage.
 
-**Why honest changes under a lost promotion are canceled too.** Take a promotion P, a ban B by its user that cites only P, and the creator's concurrent levels W. In one run B is written during the split.
+**Why a fork needs a witness.** Take a promotion P, a ban B by its user that cites only P, and the creator's concurrent levels W. In one run B is written during the split.
 In another, a hostile server signs B a year after the heal, in a room that has had no state event since. Both give the frontier {B, W}, and the signer chooses the timestamp.
-Sparing B until a higher user's next state event was rejected for that reason: it leaves the bug in every quiet room. Changes that the winning levels permit survive.
+The first fix canceled B in both runs, which [undid honest moderation](bug-lost-promotion-evicts-invitees.md). B is now spared unless it ignores a witness, so the bug remains in a room that nobody has moderated since the heal.
 
 **Tried.** Applying only levels that are concurrent with the event let a fork evade them by citing them while they still lost (1 of 100,000 seeds).
 
-**Cost.** A ban or kick that needs a lost demotion of its target is canceled until servers have repaired both: about 70 of 100,000 heavily moderated splits. With the new order of equal ranks, 4,905 such splits lose a demotion until its repair, against 4,474.
+**Cost.** With the new order of equal ranks, 4,905 of 100,000 heavily moderated splits lose a demotion until its repair, against 4,474.
 A sweep makes one more pass, with a binary search for each event.
 
 **Tests.** `LostLevelsTest`, `RankedMergeTest.promotionThatLostItsKeyGivesNoPowerOnAFork`, and `ForkPropertyTest.forksGiveNoRightThatTheCurrentLevelsDeny`, which failed on 526 of 50,000 seeds and now fails on 1 of 100,000 (from seed 1,000,000).

@@ -66,7 +66,7 @@ class LostLevelsTest {
     @ParameterizedTest
     @ValueSource(strings = {PEER, CREATOR})
     void keepsChangesOfASplitUnderALostPromotion(String winningSender) {
-        int changed = setTopic(banUser(setLevels(base, ADMIN, PROMOTION), USER, TARGET), USER);
+        int changed = banUser(setLevels(base, ADMIN, PROMOTION), USER, TARGET);
         int winner = setLevels(base, winningSender, "{}");
         RoomState state = resolveBranches(appendWitness(changed, winner), setTopic(base, ADMIN));
 
@@ -92,6 +92,17 @@ class LostLevelsTest {
 
         assertThat(resolveBranches(healed, banUser(lost, USER, TARGET)).getMembership(TARGET))
                 .isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    @ExpectedToFail("a change that arrives after a partial heal gives the same graph as a later fork")
+    void keepsAChangeThatArrivesAfterAPartialHeal() {
+        int lost = setLevels(base, ADMIN, PROMOTION);
+        int changed = setTopic(lost, USER);
+
+        assertThat(resolveBranches(appendWitness(lost, setLevels(base, CREATOR, "{}")), changed)
+                        .get(TOPIC, ""))
+                .isNotNull();
     }
 
     @ParameterizedTest

@@ -48,7 +48,7 @@ public final class RandomGraphExport {
     /** Exports a {@link ModerationHistory} with forks after its heal, in which lost power levels have witnesses. */
     static ObjectNode exportModeratedGraph(int seed) {
         ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 3, seed % 2 == 0);
-        history.setLevel(ModerationHistory.USERS.getLast(), 25 * (seed % 5));
+        history.setLevel(ModerationHistory.USERS.getLast(), 25L * (seed % 5));
         ModerationHistory.USERS.stream().skip(1).forEach(userId -> history.appendForks(userId, 6));
         history.setLevel(ModerationHistory.USERS.getLast(), 0);
         ObjectNode graph = Json.MAPPER.createObjectNode().put("seed", seed);

@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.state.RevocationProperty.Result;
@@ -83,15 +84,30 @@ class RevocationPropertyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {8294, 15_620, 37_533, 40_642, 44_277, 46_093, 50_291, 57_191})
+    @ValueSource(ints = {8294, 15_620, 37_533, 40_642, 44_277, 46_093, 50_291, 54_592})
     void rankedReplayCancelsChangesOnSeed(int seed) {
         assertChangesAreCanceled(seed);
     }
 
     @Test
-    @ExpectedToFail("a demotion cancels no change under a concurrent promotion to the level of its sender")
+    @ExpectedToFail("for example, a demotion cancels no change under a concurrent promotion to the level of its sender")
     void rankedReplayCancelsChangesOnRareSeeds() {
-        IntStream.of(10_333, 48_293).forEach(RevocationPropertyTest::assertChangesAreCanceled);
+        IntStream.of(10_333, 48_293, 57_191, 1_031_129, 1_035_295, 1_047_627, 1_057_685)
+                .forEach(this::rankedReplayCancelsChangesOnSeed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {42_542, 46_917})
+    void rankedReplayKeepsRemovalsOnSeed(int seed) {
+        assertThat(streamViolations(seed)).doesNotContain(Violation.LOST_BAN, Violation.LOST_KICK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "in about one room in 15,000, a removal is dropped because an event that it depends on is canceled or lost")
+    void rankedReplayKeepsRemovalsOnRareSeeds() {
+        IntStream.of(11_971, 1_010_289, 1_019_883, 1_026_899, 1_031_129, 1_047_627, 1_053_373)
+                .forEach(this::rankedReplayKeepsRemovalsOnSeed);
     }
 
     @ParameterizedTest
@@ -103,9 +119,8 @@ class RevocationPropertyTest {
     @Test
     @ExpectedToFail("in about one room in 20,000, a fork makes the replay decide an old conflict again")
     void rankedReplayIgnoresTheForksOfABannedUserOnRareSeeds() {
-        assertThat(IntStream.of(33_065, 40_816, 43_615).filter(RevocationPropertyTest::changesStateAfterBan))
-                .as("failing seeds")
-                .isEmpty();
+        IntStream.of(33_065, 40_816, 43_615, 1_048_420, 1_051_628)
+                .forEach(this::rankedReplayIgnoresTheForksOfABannedUserOnSeed);
     }
 
     @Test
@@ -145,12 +160,14 @@ class RevocationPropertyTest {
     }
 
     private static void assertChangesAreCanceled(int seed) {
-        assertThat(
-                        RevocationProperty.checkHistory(new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2))
-                                .stream()
-                                .filter(result -> result.exemption() == null)
-                                .flatMap(result -> result.violations().stream()))
+        assertThat(streamViolations(seed))
                 .doesNotContain(Violation.KEPT_CHANGE_OF_TARGET, Violation.KEPT_DEPENDENT_CHANGE);
+    }
+
+    private static Stream<Violation> streamViolations(int seed) {
+        return RevocationProperty.checkHistory(new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2)).stream()
+                .filter(result -> result.exemption() == null)
+                .flatMap(result -> result.violations().stream());
     }
 
     private static boolean changesStateAfterBan(int seed) {

@@ -1,0 +1,11 @@
+# A user whose promotion lost its key posted on a fork without a seal
+
+Found by the tester of the fix for forks. In an announcement room, a hostile server's messages that cited only a lost promotion were all shown.
+
+**Cause.** `Evasions` searched the winning lineage for the event that took the right away, and no state of that lineage had granted it.
+
+**Fix.** If a message ignores no demotion, it ignores the oldest winning power levels outside its past. Later edits do not change that event, so the evidence accumulates. This also covers a lost `events_default` or `users_default`.
+
+**Limit.** As for a demotion, only the server that wrote those levels seals. If a ban canceled the promotion and the message has all winning levels in its past, a seal needs another edit of the levels.
+
+**Test.** `AutoSealTest.sealsAUserWhoPostsUnderAPromotionThatLostItsKey`.
