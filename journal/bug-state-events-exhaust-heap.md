@@ -43,7 +43,7 @@ During those loads, a send to another room on the peer took at most 0.13 s.
 - `StateBenchmark` with the C1 compiler takes 1.2 to 2 times as long, with equal digests. The work counter charges for decoding and page transfers, but not for that slowdown.
 - A task that reads a whole state beyond the caches takes a few microseconds a key, and is not sliced. A first `/sync` after a start took 5.8 s for 240,000 keys at `-Xmx80m`, sampled with `jstack`; d310361 took 1.6 s for 400,000 at `-Xmx512m`.
 - In a room that has had a seal, each shown event costs two lookups in the paged state keys.
-- The swap file takes about 120 bytes an event, and more for keys. On a full disk the pages stay in the heap.
+- The swap file takes about 120 bytes an event, and more for keys. On a low disk the pages stay in the heap.
 
 ## Still open
 

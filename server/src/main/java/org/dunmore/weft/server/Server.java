@@ -1,5 +1,7 @@
 package org.dunmore.weft.server;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.StorageException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +26,16 @@ public final class Server implements AutoCloseable {
     private final Thread supervisor = new Thread(this::superviseInstances, "weft-supervisor");
     private final CompletableFuture<Void> stopRequested = new CompletableFuture<>();
     private final CompletableFuture<Void> terminated = new CompletableFuture<>();
-    private volatile ServerInstance instance;
+    private volatile ListenAddresses addresses;
+
+    /** Null during a reload, so that the heap need not hold two instances. */
+    private volatile @Nullable ServerInstance instance;
 
     private Server(ServerSetup setup, ProtocolDecorator decorator) {
         this.decorator = decorator;
         this.setup = setup;
         instance = ServerInstance.openInstance(setup, decorator);
+        addresses = instance.getAddresses();
     }
 
     /** Returns when the server serves. Throws {@link ConfigException} or {@link StorageException}. */
@@ -44,7 +51,7 @@ public final class Server implements AutoCloseable {
 
     /** Serves until the JVM shuts down, such as on SIGTERM. Throws if the server cannot continue. */
     public void runUntilShutdown() {
-        HeapGrowthLimiter.startThread(() -> instance.isCatchingUp());
+        HeapGrowthLimiter.startThread(this::isCatchingUp);
         Runtime.getRuntime().addShutdownHook(new Thread(this::close));
         try {
             StartupPages.releasePages();
@@ -56,7 +63,7 @@ public final class Server implements AutoCloseable {
 
     /** Returns the bound addresses, which differ from the configured ones where the port is 0. */
     public ListenAddresses getAddresses() {
-        return instance.getAddresses();
+        return addresses;
     }
 
     /** Closes all connections and makes all writes durable. */
@@ -66,12 +73,20 @@ public final class Server implements AutoCloseable {
         terminated.exceptionally(_ -> null).join();
     }
 
+    private boolean isCatchingUp() {
+        ServerInstance current = instance;
+        return current != null && current.isCatchingUp();
+    }
+
     private void superviseInstances() {
         try {
+            CompletableFuture<RuntimeException> failure;
             do {
-                CompletableFuture.anyOf(stopRequested, instance.getFailure()).join();
-                instance.close();
-            } while (!stopRequested.isDone() && rebuildInstance());
+                failure = requireNonNull(instance).getFailure();
+                CompletableFuture.anyOf(stopRequested, failure).join();
+                requireNonNull(instance).close();
+                instance = null;
+            } while (!stopRequested.isDone() && rebuildInstance(failure.join()));
             LOG.info("stopped");
             terminated.complete(null);
         } catch (RuntimeException | Error e) {
@@ -80,8 +95,8 @@ public final class Server implements AutoCloseable {
     }
 
     /** Retries until the disk works and the ports are free. Returns false if the server was stopped first. */
-    private boolean rebuildInstance() {
-        RuntimeException cause = instance.getFailure().join();
+    private boolean rebuildInstance(RuntimeException failure) {
+        RuntimeException cause = failure;
         LOG.error("closed all connections; reloading from data_directory until that succeeds", cause);
         while (true) {
             try {
@@ -89,6 +104,7 @@ public final class Server implements AutoCloseable {
                     return false;
                 }
                 instance = ServerInstance.openInstance(setup, decorator);
+                addresses = instance.getAddresses();
                 return true;
             } catch (RuntimeException e) {
                 if (!Objects.equals(e.getMessage(), cause.getMessage())) {
@@ -103,7 +119,7 @@ public final class Server implements AutoCloseable {
     private boolean awaitStopRequest() {
         CompletableFuture<Boolean> isStopped =
                 stopRequested.thenApply(_ -> true).completeOnTimeout(false, REBUILD_DELAY_SECONDS, TimeUnit.SECONDS);
-        try (var _ = new OutageResponder(setup, instance.getAddresses())) {
+        try (var _ = new OutageResponder(setup, addresses)) {
             return isStopped.join();
         } catch (RuntimeException e) {
             LOG.debug("cannot answer requests during the reload", e);

@@ -5,9 +5,12 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -61,6 +64,10 @@ public final class Database implements AutoCloseable {
 
     private final Path directory;
     private final Path swapDirectory;
+
+    /** Weak, so that the file of a cache that only a repair has used is freed by a collection. */
+    private final Set<TemporarySwapFile> swapFiles = Collections.newSetFromMap(new WeakHashMap<>());
+
     private final Checkpoints checkpoints;
     private final EngineOptions options;
     private final RocksDB rocks;
@@ -183,8 +190,11 @@ public final class Database implements AutoCloseable {
         applyWrites(new DataLoss(cause, System.currentTimeMillis())::writeTo);
     }
 
-    Path getSwapDirectory() {
-        return swapDirectory;
+    /** Returns a new swap file, which is closed with this database. */
+    synchronized TemporarySwapFile createSwapFile(Consumer<StorageException> readFailureListener) {
+        TemporarySwapFile file = new TemporarySwapFile(swapDirectory, readFailureListener);
+        swapFiles.add(file);
+        return file;
     }
 
     /** Returns the history at the time of opening. */
@@ -406,6 +416,7 @@ public final class Database implements AutoCloseable {
     }
 
     private synchronized void closeFiles() {
+        swapFiles.forEach(TemporarySwapFile::close);
         try (valueLog;
                 var _ = marker) {
             marker = null;

@@ -77,7 +77,7 @@ public final class OverlayStore implements KeyValueStore {
     @Override
     public PageCache createPageCache() {
         return new PageCache(
-                new TemporarySwapFile(database.getSwapDirectory(), listener::onReadFailed),
+                database.createSwapFile(listener::onReadFailed),
                 Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR,
                 new SecureRandom().nextLong());
     }

@@ -9,7 +9,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.dunmore.weft.core.collection.SwapFile;
 import org.jspecify.annotations.Nullable;
@@ -18,28 +20,43 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A swap file that is created at its first write and unlinked at once. No backup or restart sees it, and its space is freed
- * when the process ends or this object is collected.
+ * when it is closed or collected. It grows only while {@link GroupCommitter#RESUME_BYTES} stay free, so it never takes the
+ * database's reserve.
  */
-final class TemporarySwapFile implements SwapFile {
+final class TemporarySwapFile implements SwapFile, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TemporarySwapFile.class);
 
     private final Path directory;
+    private final LongSupplier freeBytes;
     private final Consumer<StorageException> readFailureListener;
 
     /** By slot. The file is never synced, so only a checksum reveals a write that the kernel has lost. */
     private final IntArrayList checksums = new IntArrayList();
+
+    /** The slots that already have their disk space. */
+    private final BitSet writtenSlots = new BitSet();
 
     private ByteBuffer buffer = ByteBuffer.allocate(0);
     private @Nullable RandomAccessFile file;
     private boolean hasLoggedFailure;
 
     TemporarySwapFile(Path directory, Consumer<StorageException> readFailureListener) {
+        this(directory, directory.toFile()::getUsableSpace, readFailureListener);
+    }
+
+    TemporarySwapFile(Path directory, LongSupplier freeBytes, Consumer<StorageException> readFailureListener) {
         this.directory = directory;
+        this.freeBytes = freeBytes;
         this.readFailureListener = readFailureListener;
     }
 
     @Override
     public boolean writePage(int slot, int[] values) {
+        if (!writtenSlots.get(slot)
+                && freeBytes.getAsLong() - (long) Integer.BYTES * values.length < GroupCommitter.RESUME_BYTES) {
+            logWriteFailure("less than " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB would stay free");
+            return false;
+        }
         try {
             if (file == null) {
                 buffer = ByteBuffer.allocate(Integer.BYTES * values.length).order(ByteOrder.nativeOrder());
@@ -49,15 +66,10 @@ final class TemporarySwapFile implements SwapFile {
             file.seek((long) slot * buffer.capacity());
             file.write(buffer.array());
         } catch (IOException e) {
-            if (!hasLoggedFailure) {
-                hasLoggedFailure = true;
-                LOG.warn(
-                        "cannot write a swap file in {}, so state events stay in the heap: {}",
-                        directory,
-                        e.toString());
-            }
+            logWriteFailure(e.toString());
             return false;
         }
+        writtenSlots.set(slot);
         checksums.size(Math.max(checksums.size(), slot + 1));
         checksums.set(slot, computeChecksum());
         return true;
@@ -77,6 +89,24 @@ final class TemporarySwapFile implements SwapFile {
             throw failure;
         }
         buffer.asIntBuffer().get(values);
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (file != null) {
+                file.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot close the swap file in {}: {}", directory, e.toString());
+        }
+    }
+
+    private void logWriteFailure(String cause) {
+        if (!hasLoggedFailure) {
+            hasLoggedFailure = true;
+            LOG.warn("cannot write a swap file in {}, so state events stay in the heap: {}", directory, cause);
+        }
     }
 
     private RandomAccessFile openUnlinkedFile() throws IOException {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,31 @@ class TemporarySwapFileTest {
 
         assertThat(file.writePage(0, new int[] {1, 2})).isTrue();
         assertThat(readPage(file, 0)).containsExactly(1, 2);
+    }
+
+    @Test
+    void growsOnlyWhileTheReserveStaysFree(@TempDir Path directory) {
+        AtomicLong freeBytes = new AtomicLong(GroupCommitter.RESUME_BYTES + 2 * Integer.BYTES);
+        TemporarySwapFile file = new TemporarySwapFile(directory, freeBytes::get, readFailures::add);
+        assertThat(file.writePage(1, new int[] {1, 2})).isTrue();
+
+        freeBytes.decrementAndGet();
+
+        assertThat(file.writePage(0, new int[] {3, 4})).isFalse();
+        assertThat(file.writePage(2, new int[] {3, 4})).isFalse();
+        assertThat(file.writePage(1, new int[] {5, 6})).isTrue();
+        assertThat(readPage(file, 1)).containsExactly(5, 6);
+    }
+
+    @Test
+    void isClosedWithItsDatabase(@TempDir Path directory) {
+        TemporarySwapFile file;
+        try (Database database = new Database(directory.resolve("data"))) {
+            file = database.createSwapFile(readFailures::add);
+            assertThat(file.writePage(0, new int[] {1, 2})).isTrue();
+        }
+
+        assertThatThrownBy(() -> readPage(file, 0)).hasRootCauseInstanceOf(IOException.class);
     }
 
     /** A hole in the file stands for a page that the kernel has lost. */
