@@ -320,7 +320,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     }
 
     /** Returns how many events the peer has sent or promised that are not yet stored. */
-    private long getPendingEventCount() {
+    long getPendingEventCount() {
         return (long) backlogCount
                 + queuedEventCount
                 + (partialPack == null ? 0 : PackCodec.readEventCount(partialPack.getBuffer()));

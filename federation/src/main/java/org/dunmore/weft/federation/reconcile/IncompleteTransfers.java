@@ -92,8 +92,9 @@ public final class IncompleteTransfers {
                     requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))),
                     reader.readString(Identifiers.MAX_BYTES, "source name"));
             transfer.missingHeadIds.addAll(reader.readList(Head.MAX_COUNT, "head count", EventId::read));
-            transfer.coveredLength = reader.getRemaining() > 0 ? reader.readInt() : 0;
-            transfer.hasBacklog = reader.getRemaining() == 0 || reader.readBoolean();
+            transfer.coveredLength = reader.readInt();
+            transfer.backlogPosition = reader.readInt();
+            transfer.backlogCount = reader.readLong();
             return true;
         });
         context.rooms().addAppendListener(this::recordStreams);
@@ -159,7 +160,7 @@ public final class IncompleteTransfers {
     /** Returns whether {@code sourceName} has shown that it holds, or may hold, events that {@code room} lacks. */
     public boolean hasUndeliveredEvents(Room room, String sourceName) {
         Transfer transfer = getTransfers(room).get(sourceName);
-        return transfer != null && (transfer.hasBacklog || transfer.isRefused || !transfer.missingHeadIds.isEmpty());
+        return transfer != null && (transfer.hasBacklog() || transfer.isRefused || !transfer.missingHeadIds.isEmpty());
     }
 
     /** Returns the name of a connected member of {@code room}, or null. */
@@ -195,7 +196,10 @@ public final class IncompleteTransfers {
     /** A bundle without new events commits no pack, but its heads are evidence too. */
     private void recordStoredHeads(Room room, String writerName) {
         Transfer transfer = getTransfers(room).get(writerName);
-        if ((transfer == null || (!transfer.hasBacklog && transfer.missingHeadIds.isEmpty()))
+        if (transfer != null) {
+            transfer.clearBacklogIfInBundle();
+        }
+        if ((transfer == null || (!transfer.hasBacklog() && transfer.missingHeadIds.isEmpty()))
                 && room.getServers().isJoined(context.getServerName())
                 && computeBundleCoverage(room, writerName) == room.getLength()) {
             addTransfer(room, writerName).finishTransfer(room.getLength());
@@ -216,6 +220,7 @@ public final class IncompleteTransfers {
         transfer.isRefused = heads.heads().isEmpty();
         if (!transfer.isRefused) {
             List<EventId> missingIds = listMissingIds(transfer.room, heads);
+            transfer.backlogCount = 0;
             transfer.storeHeadIds(missingIds, transfer.room.getLength());
             if (missingIds.isEmpty()) {
                 transfer.finishTransfer(transfer.room.getLength());
@@ -306,12 +311,41 @@ public final class IncompleteTransfers {
      * redaction that its writer did not hold yet, and delivered in another way.
      */
     private int computeBundleCoverage(Room room, String writerName) {
+        List<Head> heads = findStoredBundleHeads(room, writerName);
+        return heads == null ? 0 : redactionFinder.findUncoveredPosition(room, writerName, heads);
+    }
+
+    /** Returns the heads of the current bundle of {@code writerName} if they are complete and stored, or else null. */
+    private @Nullable List<Head> findStoredBundleHeads(Room room, String writerName) {
         BundleHeads bundle = bundleHeadsByWriter.get(writerName);
         return bundle != null
                         && hasCompleteHeads(room, bundle)
                         && listMissingIds(room, bundle.heads).isEmpty()
-                ? redactionFinder.findUncoveredPosition(room, writerName, bundle.heads.heads())
-                : 0;
+                ? bundle.heads.heads()
+                : null;
+    }
+
+    /**
+     * Returns whether the past of the stored {@code heads} has {@code minCount} events from {@code startPosition} on. Only
+     * the heads' own branches count, so a fork can cause a false negative.
+     */
+    private static boolean hasEventsInPast(Room room, List<Head> heads, int startPosition, long minCount) {
+        Map<Integer, Integer> headPositionsByBranch = new HashMap<>();
+        for (Head head : heads) {
+            int position = room.findPosition(head.id());
+            headPositionsByBranch.merge(room.getEvent(position).getBranchIndex(), position, Math::max);
+        }
+        long missingCount = minCount;
+        for (int position = startPosition;
+                missingCount > 0 && missingCount <= room.getLength() - position;
+                position++) {
+            if (position
+                    <= headPositionsByBranch.getOrDefault(
+                            room.getEvent(position).getBranchIndex(), -1)) {
+                missingCount--;
+            }
+        }
+        return missingCount == 0;
     }
 
     /** A stream's reported count omits its backlog after a pack of duplicates. */
@@ -342,8 +376,11 @@ public final class IncompleteTransfers {
         /** The source stated {@link #missingHeadIds} no earlier than it delivered any event below this position. */
         int coveredLength;
 
-        /** Whether a stream from the source had pending events, and has not caught up since. */
-        boolean hasBacklog;
+        /** The events that the source held and the room lacked at {@link #backlogPosition}, or 0 if none is awaited. */
+        long backlogCount;
+
+        /** The room's length when a stream from the source last had pending events. */
+        int backlogPosition;
 
         boolean awaitsHeads;
 
@@ -368,12 +405,17 @@ public final class IncompleteTransfers {
             this.sourceName = sourceName;
         }
 
-        /** The source may have more than its earlier heads by now. */
+        boolean hasBacklog() {
+            return backlogCount > 0;
+        }
+
+        /** The source may have more than its earlier heads by now. A new stream may not have stated its backlog yet. */
         void recordStream(InboundStream stream) {
-            if (!hasBacklog || !missingHeadIds.isEmpty()) {
-                hasBacklog = true;
-                storeHeadIds(List.of(), 0);
-            }
+            backlogCount = Math.max(
+                    Math.max(stream.getPendingEventCount(), stream.getReportedEventCount()),
+                    backlogCount - (room.getLength() - backlogPosition));
+            backlogPosition = room.getLength();
+            storeHeadIds(List.of(), 0);
             streamId = stream.id;
             isRefused = false;
             requestMillis = Scheduler.DISTANT_PAST;
@@ -389,7 +431,16 @@ public final class IncompleteTransfers {
             updateTransfer(true);
         }
 
+        /** A bundle that was written before the stream stated its backlog has fewer of the events that the room lacked. */
+        void clearBacklogIfInBundle() {
+            List<Head> heads = hasBacklog() ? findStoredBundleHeads(room, sourceName) : null;
+            if (heads != null && hasEventsInPast(room, heads, backlogPosition, backlogCount)) {
+                backlogCount = 0;
+            }
+        }
+
         void addBundleHeadIds(List<EventId> headIds) {
+            clearBacklogIfInBundle();
             storeHeadIds(
                     Stream.concat(headIds.stream(), missingHeadIds.stream())
                             .distinct()
@@ -411,7 +462,8 @@ public final class IncompleteTransfers {
                                     .writeString(sourceName)
                                     .writeList(headIds, EventId::write)
                                     .writeInt(coveredLength)
-                                    .writeBoolean(hasBacklog)
+                                    .writeInt(backlogPosition)
+                                    .writeLong(backlogCount)
                                     .toByteArray());
         }
 
@@ -428,8 +480,8 @@ public final class IncompleteTransfers {
         void finishStream() {
             if (!requiresHeads) {
                 finishTransfer(0);
-            } else if (hasBacklog) {
-                hasBacklog = false;
+            } else if (hasBacklog()) {
+                backlogCount = 0;
                 storeHeadIds(List.of(), 0);
             }
         }
@@ -437,8 +489,12 @@ public final class IncompleteTransfers {
         void updateTransfer(boolean isAwaited) {
             long now = context.scheduler().getNow();
             if (removeStoredHeads()) {
-                finishTransfer(Math.max(coveredLength, computeBundleCoverage(room, sourceName)));
-                return;
+                // A removed server may not read the backlog, and gains no evidence.
+                if (!hasBacklog() || !isJoined()) {
+                    finishTransfer(Math.max(coveredLength, computeBundleCoverage(room, sourceName)));
+                    return;
+                }
+                storeHeadIds(List.of(), 0);
             }
             if (now - lastProgressMillis >= TIMEOUT.toMillis()) {
                 finishTransfer(room.getLength());

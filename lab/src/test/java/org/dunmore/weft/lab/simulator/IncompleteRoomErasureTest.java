@@ -71,6 +71,39 @@ class IncompleteRoomErasureTest {
         assertOutcomeAfterHeal(isDemoted);
     }
 
+    /** The late bundle lacks only the last event of the stream's backlog. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void onlyABundleWithTheWholeBacklogEndsAPartialStream(boolean isDemoted, boolean isRestarted) {
+        fixture.splitNetwork(ORIGIN);
+        fixture.splitNetwork(MODERATOR);
+        simulation.runFor(30_000);
+        EventId last = isDemoted ? setModeratorLevel(CREATOR, 0) : fixture.sendMessage(CREATOR);
+        EventId redaction = redactTarget(MODERATOR);
+        fixture.sendMessages(MODERATOR, BACKLOG_COUNT);
+        List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false);
+        fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR));
+        fixture.awaitEvent(MODERATOR, last);
+        startSlowTransfer(redaction);
+        fixture.splitNetwork(ORIGIN);
+        simulation.runFor(OUTAGE_MILLIS);
+        // These events are not part of the backlog, and their commit makes the stream's events durable.
+        fixture.sendMessages(ORIGIN, 10);
+        if (isRestarted) {
+            fixture.restartServer(ORIGIN, _ -> {});
+        }
+        assertThat(fixture.hasEvent(ORIGIN, redaction)).isTrue();
+
+        BundleTransport.importBundle(fixture, ORIGIN, lateBundle);
+        simulation.runFor(OUTAGE_MILLIS);
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        BundleTransport.importBundle(fixture, ORIGIN, BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false));
+        simulation.runFor(5000);
+        assertThat(isErased(ORIGIN)).isEqualTo(!isDemoted);
+        assertOutcomeAfterHeal(isDemoted);
+    }
+
     @Test
     void removalOfTheSourceEndsTheWait() {
         importTruncatedBundle(createBacklog(false, 0));
