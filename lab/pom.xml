@@ -40,4 +40,47 @@
       </resource>
     </resources>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Repeats simulations whose result can depend on the room version, in the version of earlier releases. -->
+      <id>room-version-12</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>room-version-12</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <forkCount>1</forkCount>
+                  <reportNameSuffix>room-version-12</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <weft.room.version>MATRIX_12</weft.room.version>
+                  </systemPropertyVariables>
+                  <test>
+                    BackdateAfterBanTest, DepartedServerTest, JoinTest, MembershipTest, ReadRightsTest, *Removal*Test,
+                    WithheldLeaveTest, BundleInviteeTest, EndedInviteTest, ForkedInviteTest, InviteResolutionTest,
+                    InviteTest, HonestSealTest, ContestedErasureTest, ErasureEvidenceTest,
+                    ErasureTest, FormerMemberErasureTest, ProofNoticeTest, DiskLossTest, *RecoveryTest,
+                    RecoveryPropertyTest, RestoredReopenerTest, UncomparedServerTest,
+                    !ErasureEvidenceTest#bannedOriginAcceptsTheModeratorsRequestOnceTheRelayIsLost,
+                    !RecoveryTest#threeThousandRoomsReturnBeforeTheServerAnswers
+                  </test>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
