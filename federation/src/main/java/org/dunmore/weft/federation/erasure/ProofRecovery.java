@@ -30,7 +30,7 @@ import org.dunmore.weft.federation.wire.Message.ProofList;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 
 /**
- * After a data loss, fetches the proofs that this server had signed in the rooms that it has left. It may not read the
+ * After a known or suspected data loss, fetches the proofs that this server had signed in the rooms that it has left. It may not read the
  * redactions and erasure events that follow its removal, so nothing else would erase the restored texts again.
  */
 final class ProofRecovery {
@@ -55,7 +55,7 @@ final class ProofRecovery {
     private final Alarm alarm;
     private final Set<Room> changedRooms = new HashSet<>();
     private final Map<Room, Search> searches = new HashMap<>();
-    private boolean lossKnown;
+    private boolean lossSuspected;
 
     ProofRecovery(
             NodeContext context,
@@ -76,9 +76,10 @@ final class ProofRecovery {
             scheduleUpdate(requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))));
             return true;
         });
-        detectLoss();
+        // The owner of the node reports a copied data directory after the construction.
+        alarm.wakeNow();
         context.rooms().addAppendListener(room -> {
-            if (lossKnown || searches.containsKey(room)) {
+            if (lossSuspected || searches.containsKey(room)) {
                 scheduleUpdate(room);
             } else {
                 alarm.wakeAfter(LOSS_CHECK_DELAY_MILLIS);
@@ -147,8 +148,8 @@ final class ProofRecovery {
     }
 
     private void detectLoss() {
-        if (!lossKnown && recovery.getStatus().dataLoss() != null) {
-            lossKnown = true;
+        if (!lossSuspected && recovery.isLossSuspected()) {
+            lossSuspected = true;
             context.rooms().getRooms().forEach(this::scheduleUpdate);
         }
     }

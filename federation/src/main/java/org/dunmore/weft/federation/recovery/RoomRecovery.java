@@ -362,7 +362,8 @@ public final class RoomRecovery implements RecoveryGate {
         };
     }
 
-    boolean isLossSuspected() {
+    @Override
+    public boolean isLossSuspected() {
         return lossSuspected;
     }
 

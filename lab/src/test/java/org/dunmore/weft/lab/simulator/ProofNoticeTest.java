@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
@@ -12,6 +13,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that has left a room erases the texts that it holds, and learns of no others. */
 class ProofNoticeTest {
@@ -185,13 +187,33 @@ class ProofNoticeTest {
 
     @Test
     void restoredDepartedServerErasesAgain() {
+        assertErasureAfterRollback(
+                snapshot -> fixture.restartServer(DEPARTED, server -> server.restoreBackup(snapshot)));
+    }
+
+    @Test
+    void departedServerOnACopiedDirectoryErasesAgain() {
+        assertErasureAfterRollback(snapshot -> {
+            fixture.restartServer(DEPARTED, server -> server.restoreDisk(snapshot));
+            SimulatedServer server = fixture.getServer(DEPARTED);
+            server.getProcess().runTask(server.getNode().getRecovery()::suspectLoss);
+        });
+    }
+
+    @Test
+    @ExpectedToFail("a rollback of the volume that loses no own event leaves no sign of a loss")
+    void departedServerOnAVolumeSnapshotErasesAgain() {
+        assertErasureAfterRollback(snapshot -> fixture.restartServer(DEPARTED, server -> server.restoreDisk(snapshot)));
+    }
+
+    private void assertErasureAfterRollback(Consumer<SimulatedServer.Snapshot> rollback) {
         EventId target = sendTarget();
         leaveRoom();
         SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
         redactEvent(target);
         simulation.runFor(SETTLE_MILLIS);
 
-        fixture.restartServer(DEPARTED, server -> server.restoreBackup(snapshot));
+        rollback.accept(snapshot);
         simulation.runFor(SETTLE_MILLIS);
 
         assertThat(isErased(target)).isTrue();
@@ -239,13 +261,7 @@ class ProofNoticeTest {
     void departedServerGetsItsNoticesAfterItsUpgrade() {
         EventId target = sendTarget();
         leaveRoom();
-        fixture.restartServer(
-                DEPARTED,
-                server -> Fixture.rewriteMessages(server, message -> switch (message) {
-                    case Message.Hello hello -> new Message.Hello(List.of(), hello.siteName());
-                    case Message.ErasureReceipt _ -> new Message.Pong(false);
-                    default -> message;
-                }));
+        emulateEarlierRelease();
         SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
         redactEvent(target);
         simulation.runFor(900_000);
@@ -258,6 +274,44 @@ class ProofNoticeTest {
         simulation.runFor(SETTLE_MILLIS);
 
         assertThat(isErased(target)).isTrue();
+    }
+
+    @Test
+    void settledNoticeKeepsNoConnectionOpen() {
+        assertThat(isConnectedAfterNotice(false)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "the outbox keeps a connection for each unanswered delivery, and an earlier release answers no notice")
+    void noticeForAnEarlierReleaseKeepsNoConnectionOpen() {
+        assertThat(isConnectedAfterNotice(true)).isFalse();
+    }
+
+    /** Returns whether the author's server is connected to the departed one 20 minutes after the erasure. */
+    private boolean isConnectedAfterNotice(boolean isEarlierRelease) {
+        simulation = new Simulation(1, 12);
+        fixture = Fixture.createFixture(simulation, 3);
+        EventId target = sendTarget();
+        leaveRoom();
+        if (isEarlierRelease) {
+            emulateEarlierRelease();
+        }
+        redactEvent(target);
+        simulation.runFor(1_200_000);
+        String departedName = fixture.getServer(DEPARTED).getName();
+        return fixture.getServer(AUTHOR).getNode().getPeerStatuses().stream()
+                .anyMatch(peer -> peer.name().equals(departedName) && peer.connected());
+    }
+
+    private void emulateEarlierRelease() {
+        fixture.restartServer(
+                DEPARTED,
+                server -> Fixture.rewriteMessages(server, message -> switch (message) {
+                    case Message.Hello hello -> new Message.Hello(List.of(), hello.siteName());
+                    case Message.ErasureReceipt _ -> new Message.Pong(false);
+                    default -> message;
+                }));
     }
 
     private EventId sendTarget() {

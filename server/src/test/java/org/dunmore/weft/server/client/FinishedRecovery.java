@@ -49,6 +49,11 @@ public class FinishedRecovery implements RecoveryGate {
     }
 
     @Override
+    public boolean isLossSuspected() {
+        return false;
+    }
+
+    @Override
     public boolean hasStartedAsNew() {
         return false;
     }
