@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -9,12 +10,14 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An invite has reached the inbox of its user, but not the copy of the room that the user's server follows. */
@@ -67,6 +70,29 @@ class LostInviteTest {
         assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
 
         assertThat(invitee.get("/sync").assertOk().at("/rooms/invite")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unrelated.test, 403", "peer.test, 502"})
+    void inviteWaitsOnlyForAnUncomparedMember(String uncomparedServerName, int expectedStatus) {
+        ApiFixture inviterServer = new ApiFixture(north, backup);
+        inviterServer.pullFrom(peer, roomId);
+        inviterServer.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId id) {
+                return true;
+            }
+
+            @Override
+            public RecoveryStatus getStatus() {
+                return new RecoveryStatus(null, true, 0, 0, List.of(uncomparedServerName));
+            }
+        };
+        connectServer(inviterServer);
+
+        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
+
+        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(expectedStatus);
     }
 
     @Test

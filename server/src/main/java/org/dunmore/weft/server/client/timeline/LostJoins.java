@@ -18,16 +18,27 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Memberships;
 
-/** The local joins in the rooms that the last restore removed. A sync token names no room, so only these rows can. */
+/** The local joins in the rooms that restores have removed. A sync token names no room, so only these rows can. */
 public final class LostJoins {
     private LostJoins() {}
 
-    /** Replaces the rows in {@code target}, a restored store, with the joins in the rooms that only {@code source} has. */
+    /**
+     * Replaces the rows in {@code target}, a restored store, with the joins in the rooms that only {@code source} has, and
+     * with the rows of {@code source} for the rooms that it lacks: a client may not have synced since the earlier restore.
+     */
     public static void recordJoins(KeyValueStore source, Supplier<RoomRegistry> sourceRooms, KeyValueStore target) {
         List<byte[]> oldKeys = new ArrayList<>();
         target.scanPrefix(Table.LOST_JOINS.createKey(), (key, _) -> oldKeys.add(key));
         oldKeys.forEach(target::delete);
         Set<RoomId> lostRoomIds = readRoomIds(source);
+        source.scanPrefix(Table.LOST_JOINS.createKey(), (key, value) -> {
+            ByteReader reader = new ByteReader(key, 1, key.length);
+            reader.readString(Identifiers.MAX_BYTES, "user ID length");
+            if (!lostRoomIds.contains(RoomId.read(reader))) {
+                target.put(key, value);
+            }
+            return true;
+        });
         lostRoomIds.removeAll(readRoomIds(target));
         if (lostRoomIds.isEmpty()) {
             return;

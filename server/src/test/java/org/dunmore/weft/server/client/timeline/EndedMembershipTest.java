@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URLEncoder;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.server.client.FinishedRecovery;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
@@ -76,6 +80,42 @@ class EndedMembershipTest extends TwoServerRoom {
                 .isEmpty();
         assertThat(alice.get("/sync?since=" + keptClient.token).assertOk().at("/rooms/leave"))
                 .isEmpty();
+    }
+
+    @Test
+    void destroyedRoomEndsInTheLeaveSectionAfterASecondRestore() {
+        List<MemoryStore> backups = List.of(west.copyStore(), west.copyStore());
+        SyncClient client = new SyncClient(alice, alice.createRoom());
+        for (MemoryStore backup : backups) {
+            LostJoins.recordJoins(west.store, () -> west.rooms, backup);
+            west.restartServer(backup);
+        }
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+    }
+
+    @Test
+    @ExpectedToFail(
+            "only the first response after a restore reports destroyed rooms, and an absent server may then hold this one")
+    void destroyedSharedRoomEndsInTheLeaveSectionAfterTheRecovery() {
+        MemoryStore backup = west.copyStore();
+        SyncClient client = new SyncClient(alice, creator.createRoom(alice, bob));
+        LostJoins.recordJoins(west.store, () -> west.rooms, backup);
+        AtomicBoolean isRecovering = new AtomicBoolean(true);
+        west.recovery = new FinishedRecovery() {
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId roomId) {
+                return isRecovering.get();
+            }
+        };
+        west.restartServer(backup);
+        client.catchUp();
+
+        isRecovering.set(false);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
     }
 
     @Test
