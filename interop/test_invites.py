@@ -2,9 +2,10 @@
 
 import json
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
-from cluster_case import ClusterTestCase, wait_until
+from cluster_case import ClusterTestCase, await_event, wait_until
 from sync_client import Connection, RequestError, SyncClient, User
 
 
@@ -39,6 +40,38 @@ class InviteTest(ClusterTestCase):
 
         await_section(client, room_id, "leave")
         self.assertNotEqual(SyncClient(invitee, False).sync_room(room_id).section, "invite")
+
+    def test_invite_to_a_room_of_over_5000_events_can_be_declined(self):
+        inviter, invitee = self.register_users("user")
+        room_id = inviter.send_request("POST", "/createRoom", {"preset": "public_chat"})["room_id"]
+        senders = [self.register_users(f"sender{index}")[0] for index in range(10)]
+
+        def send_messages(sender):
+            sender.join_room(room_id, inviter)
+            for index in range(500):
+                sender.send_message(room_id, str(index))
+
+        with ThreadPoolExecutor(len(senders)) as executor:
+            list(executor.map(send_messages, senders))
+        # With a stored history above the limit, the fetch is refused at any speed of the link.
+        invitee.join_room(room_id, inviter)
+        await_event(room_id, invitee.send_message(room_id, "barrier"), [inviter])
+        invitee.leave_room(room_id)
+
+        def get_member():
+            return inviter.send_request("GET", f"/rooms/{room_id}/state/m.room.member/{invitee.user_id}")
+
+        wait_until("the inviter sees the leave", lambda: get_member()["membership"] == "leave")
+        client = SyncClient(invitee, False)
+        inviter.change_membership(room_id, "invite", invitee)
+        await_section(client, room_id, "invite")
+
+        invitee.leave_room(room_id)
+
+        wait_until("the invite has ended", lambda: get_member()["membership"] == "leave")
+        self.assertEqual(get_member().get("reason"), "The invitee declined")
+        invitee.join_room(room_id, inviter)
+        wait_until("the inviter sees the join", lambda: get_member()["membership"] == "join")
 
     def test_inviter_learns_of_mistyped_and_unregistered_users(self):
         inviter = self.register_users("inviter")[0]

@@ -9,6 +9,6 @@ Found by the tester of leads. After a decline of an invite to a room of 20,000 m
 **Open** if the inviter may not kick, has left, or is on a server of an earlier release. Without the limit, any server could make another store a history of any size by an invite that the user refuses, which breaks P7.
 A kick in an unrelated moderator's name would misattribute it. A full fix needs an event that a server can sign without holding its past, which is a new event format.
 
-**Test.** `LargeRoomDeclineTest`, whose `inviteOfAUserWhoMayNotKickCanBeDeclined` is expected to fail.
+**Test.** `LargeRoomDeclineTest`, whose `inviteOfAUserWhoMayNotKickCanBeDeclined` is expected to fail. `interop/test_invites.py` declines a real room of over 5,000 events.
 
-**Cost.** One query type. The members see a withdrawal with a fixed reason, not the invitee's leave. Like any kick, it cancels a concurrent invite or join of that user.
+**Cost.** One query type. The members see a withdrawal with a fixed reason, not the invitee's leave. Like any kick, it cancels a concurrent invite of that user; see [decline-kicks-later-join](bug-decline-kicks-later-join.md).

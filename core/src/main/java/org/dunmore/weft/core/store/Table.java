@@ -103,6 +103,7 @@ public enum Table {
     OMITTED_EVENTS(0x70),
     ENDED_INVITES(0x71),
     LOST_JOINS(0x76),
+    REQUESTED_WITHDRAWALS(0x7B),
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),

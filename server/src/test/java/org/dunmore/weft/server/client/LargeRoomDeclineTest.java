@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
@@ -12,6 +13,8 @@ import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Declines of invites to a room whose history exceeds what the invitee's server fetches for a leave. */
@@ -67,8 +70,9 @@ class LargeRoomDeclineTest {
     @Test
     void otherServerCannotDeclineAnInvite() {
         owner.changeMembership(roomId, "invite", invitee.id).assertOk();
-        String query = "{\"type\":\"decline\",\"room_id\":\"%s\",\"user_id\":\"%s\",\"event_id\":\"%s\"}"
-                .formatted(roomId, invitee.id, getMemberEvent().getId());
+        String query =
+                "{\"type\":\"decline\",\"confirmed\":true,\"room_id\":\"%s\",\"user_id\":\"%s\",\"event_id\":\"%s\"}"
+                        .formatted(roomId, invitee.id, getMemberEvent().getId());
 
         ApiFixture.runOnLoop(() -> assertThat(north.gateway.queryHandler.apply("other.test", query.getBytes(UTF_8)))
                 .asString()
@@ -88,6 +92,78 @@ class LargeRoomDeclineTest {
         inviteAndDecline(member);
 
         assertThat(getMemberEvent().getMembership()).isEqualTo(Membership.LEAVE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinWaitsForTheWithdrawal(boolean restarts) {
+        declineInSplit();
+        if (restarts) {
+            ApiFixture.runOnLoop(peer::restartServer);
+        }
+
+        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
+
+        peer.pullFrom(north, roomId);
+        invitee.joinRoom(roomId).assertOk();
+        north.pullFrom(peer, roomId);
+        assertThat(getMemberEvent().getMembership()).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    void joinWaitsForTheWithdrawalForAtMostAWeek() {
+        declineInSplit();
+
+        ApiFixture.runOnLoop(
+                () -> peer.wallClockOffsetMillis = Duration.ofDays(7).toMillis());
+
+        invitee.joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void declineThatReachedNoServerDelaysNoJoin() {
+        inviteAndDecline(owner);
+        allowFetches();
+        peer.pullFrom(north, roomId);
+
+        invitee.joinRoom(roomId).assertOk();
+
+        connectServers();
+        ApiFixture.runOnLoop(peer::restartServer);
+        awaitWithdrawal();
+        north.pullFrom(peer, roomId);
+        assertThat(getMemberEvent().getMembership()).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    @ExpectedToFail("the withdrawal is a kick, which cancels a concurrent invite")
+    void withdrawalKeepsAConcurrentInvite() {
+        ApiFixture south = new ApiFixture("south.test");
+        User member = south.registerUser("member");
+        south.pullFrom(north, roomId);
+        member.joinRoom(roomId).assertOk();
+        north.pullFrom(south, roomId);
+        connectServers();
+        inviteAndDecline(owner);
+
+        member.changeMembership(roomId, "invite", invitee.id).assertOk();
+        north.pullFrom(south, roomId);
+
+        assertThat(getMemberEvent().getMembership()).isEqualTo(Membership.INVITE);
+    }
+
+    /** Leaves the invitee's server with a history that lacks the withdrawal, and without a path to the inviter's server. */
+    private void declineInSplit() {
+        peer.pullFrom(north, roomId);
+        connectServers();
+        inviteAndDecline(owner);
+        assertThat(getMemberEvent().getMembership()).isEqualTo(Membership.LEAVE);
+        ApiFixture.runOnLoop(peer.gateway.reachablePeers::clear);
+        allowFetches();
+    }
+
+    private void allowFetches() {
+        ApiFixture.runOnLoop(() -> peer.gateway.joinOutcome = CompletableFuture.completedFuture(null));
     }
 
     private void connectServers() {

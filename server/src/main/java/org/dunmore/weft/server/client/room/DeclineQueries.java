@@ -41,16 +41,25 @@ final class DeclineQueries {
         queries.addHandler(QUERY_TYPE, this::answerQuery);
     }
 
-    /** Completes with whether the withdrawal is still pending, in which case the caller must repeat the request. */
-    CompletableFuture<Boolean> requestWithdrawal(String serverName, RoomId roomId, String userId, EventId inviteId) {
+    /** {@code eventId} is the user's member event that has replaced the invite on the answering server, if any. */
+    record Answer(boolean isPending, @Nullable EventId eventId) {}
+
+    /** The inviter's server writes the withdrawal only if {@code isConfirmed}. */
+    CompletableFuture<Answer> sendQuery(
+            String serverName, RoomId roomId, String userId, EventId inviteId, boolean isConfirmed) {
         return queries.sendQuery(
                 serverName,
                 QUERY_TYPE,
                 JsonFields.createObject()
                         .put("room_id", roomId.toString())
                         .put("user_id", userId)
-                        .put("event_id", inviteId.toString()),
-                answer -> answer.getBoolean("pending", false));
+                        .put("event_id", inviteId.toString())
+                        .put("confirmed", isConfirmed),
+                answer -> {
+                    String eventId = answer.findString("event_id");
+                    return new Answer(
+                            answer.getBoolean("pending", false), eventId == null ? null : EventId.parse(eventId));
+                });
     }
 
     private ObjectNode answerQuery(JsonFields query) {
@@ -68,14 +77,29 @@ final class DeclineQueries {
         }
         Room room = context.rooms().findRoom(roomId);
         boolean isWithdrawable = room != null && findWithdrawableInvite(room, userId, inviteId) != null;
-        if (isWithdrawable && scheduledInviteIds.add(inviteId)) {
+        if (isWithdrawable && query.getBoolean("confirmed", false) && scheduledInviteIds.add(inviteId)) {
             // A query arrives in a task of the protocol, which must not append events.
             context.eventLoop().execute(() -> withdrawInvite(roomId, userId, inviteId));
         }
+        StateEvent replacement = room == null ? null : findReplacement(room, userId, inviteId);
         return JsonFields.createObject()
                 .put(
                         "pending",
-                        isWithdrawable || context.gateway().getRecovery().isRecovering(roomId));
+                        isWithdrawable || context.gateway().getRecovery().isRecovering(roomId))
+                .put(
+                        "event_id",
+                        replacement == null ? null : replacement.getId().toString())
+                .removeNulls();
+    }
+
+    /** Returns the event of the user's current lineage that directly follows the invite {@code inviteId}. */
+    static @Nullable StateEvent findReplacement(Room room, String userId, EventId inviteId) {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        int position = room.findPosition(inviteId);
+        return member == null || position < 0 || !member.hasReplaced(position)
+                ? null
+                : member.skipInLineage(event -> event.getReplacedEvent() != null
+                        && event.getReplacedEvent().getPosition() > position);
     }
 
     private void withdrawInvite(RoomId roomId, String userId, EventId inviteId) {

@@ -41,7 +41,7 @@ final class DeclinedInvites {
 
     private final ServerContext context;
     private final RoomAccess rooms;
-    private final DeclineQueries queries;
+    private final RequestedWithdrawals withdrawals;
     private final LostInviteQueries lostInviteQueries;
     private final JsonTable table;
     private final LinkedHashMap<Key, Decline> declines = new LinkedHashMap<>();
@@ -56,9 +56,12 @@ final class DeclinedInvites {
             @Nullable String reason) {}
 
     DeclinedInvites(
-            ServerContext context, RoomAccess rooms, DeclineQueries queries, LostInviteQueries lostInviteQueries) {
+            ServerContext context,
+            RoomAccess rooms,
+            RequestedWithdrawals withdrawals,
+            LostInviteQueries lostInviteQueries) {
         this.lostInviteQueries = lostInviteQueries;
-        this.queries = queries;
+        this.withdrawals = withdrawals;
         this.context = context;
         this.rooms = rooms;
         table = new JsonTable(context.store(), Table.DECLINED_INVITES);
@@ -134,7 +137,8 @@ final class DeclinedInvites {
                 || !hasReason(fetchFailure, RemoteFailureException.Reason.FORBIDDEN)) {
             return CompletableFuture.failedFuture(fetchFailure);
         }
-        return queries.requestWithdrawal(decline.source, key.roomId, key.userId, decline.inviteId)
+        return withdrawals
+                .requestWithdrawal(decline.source, key.roomId, key.userId, decline.inviteId)
                 .exceptionally(failure -> hasReason(failure, RemoteFailureException.Reason.UNREACHABLE))
                 .thenCompose(isPending -> CompletableFuture.failedFuture(
                         isPending

@@ -37,6 +37,7 @@ public final class Memberships {
     private final Profiles profiles;
     private final JsonTable forgottenRooms;
     private final DeclinedInvites declinedInvites;
+    private final RequestedWithdrawals requestedWithdrawals;
     private final DeferredLeaves deferredLeaves;
     private final LostInviteQueries lostInviteQueries;
 
@@ -50,8 +51,8 @@ public final class Memberships {
         inviteeServers = new InviteeServers(context);
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
         lostInviteQueries = new LostInviteQueries(context, queries);
-        declinedInvites =
-                new DeclinedInvites(context, rooms, new DeclineQueries(context, rooms, queries), lostInviteQueries);
+        requestedWithdrawals = new RequestedWithdrawals(context, new DeclineQueries(context, rooms, queries));
+        declinedInvites = new DeclinedInvites(context, rooms, requestedWithdrawals, lostInviteQueries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::isActive);
         new DeactivatedMembers(context, accounts, this).startSweeps();
@@ -182,6 +183,11 @@ public final class Memberships {
                 content,
                 room.getServers().isFederated(),
                 room.getStateGraph().getRoomVersion());
+        if (sender.equals(target)
+                && Membership.parse(content.path("membership").stringValue("")) == Membership.JOIN
+                && !RoomAccess.isJoined(room, target)) {
+            requestedWithdrawals.requireArrival(room, target);
+        }
         StoredEvent event;
         try {
             event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
