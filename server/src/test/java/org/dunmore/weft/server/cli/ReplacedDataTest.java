@@ -54,13 +54,15 @@ class ReplacedDataTest {
 
     @Test
     void damagedAccountsPreventNoCopyOfTheRevocations() throws Exception {
-        createFormat5Stores("registration");
+        createFormat5Stores("password");
         byte[] revocationKey = Table.REVOCATIONS.createKey(1);
         try (RocksDB rocks = RocksDB.open(snapshot.toString())) {
             rocks.put(revocationKey, new byte[] {1});
             try (var rows = rocks.newIterator()) {
-                rows.seek(Table.ACCOUNTS.createKey());
-                rocks.put(rows.key(), new byte[] {'{'});
+                for (Table table : List.of(Table.ACCOUNTS, Table.ACCESS_TOKENS)) {
+                    rows.seek(table.createKey());
+                    rocks.put(rows.key(), new byte[] {'{'});
+                }
             }
         }
 
