@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -24,20 +23,8 @@ class FailoverTest {
     void sideDeliversAcrossACutBeforeTheResponseTimeout() {
         int sideSize = 24;
         Fixture fixture = Fixture.createFixture(2 * sideSize);
-        Simulation simulation = fixture.simulation();
-        fixture.splitNetwork(
-                IntStream.range(0, sideSize).map(index -> 2 * index).toArray());
-        long startMillis = simulation.getNowMillis();
 
-        List<EventId> eventIds =
-                IntStream.range(0, 2 * sideSize).mapToObj(fixture::sendMessage).toList();
-
-        for (int sender = 0; sender < eventIds.size(); sender++) {
-            for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
-                fixture.awaitEvent(receiver, eventIds.get(sender));
-            }
-        }
-        assertThat(simulation.getNowMillis() - startMillis).isLessThan(2000);
+        assertThat(fixture.measureDeliveryMillisAfterCut(sideSize)).isLessThan(2000);
     }
 
     @ParameterizedTest

@@ -151,4 +151,18 @@ record Fixture(Simulation simulation, RoomId roomId) {
     void awaitConvergence(int... indexes) {
         simulation.awaitConvergence(roomId, simulation.selectServers(indexes));
     }
+
+    /** Cuts the even servers from the odd ones, and returns the time until each side has a message of each of its servers. */
+    long measureDeliveryMillisAfterCut(int sideSize) {
+        splitNetwork(IntStream.range(0, sideSize).map(index -> 2 * index).toArray());
+        long startMillis = simulation.getNowMillis();
+        List<EventId> eventIds =
+                IntStream.range(0, 2 * sideSize).mapToObj(this::sendMessage).toList();
+        for (int sender = 0; sender < eventIds.size(); sender++) {
+            for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
+                awaitEvent(receiver, eventIds.get(sender));
+            }
+        }
+        return simulation.getNowMillis() - startMillis;
+    }
 }

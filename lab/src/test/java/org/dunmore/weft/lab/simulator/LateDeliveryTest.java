@@ -50,18 +50,7 @@ class LateDeliveryTest {
         simulation.runFor(roomIndex);
         Fixture fixture = Fixture.createFixture(simulation, 2 * sideSize);
         simulation.runFor(idleMillis);
-        fixture.splitNetwork(
-                IntStream.range(0, sideSize).map(index -> 2 * index).toArray());
-        long startMillis = simulation.getNowMillis();
-
-        List<EventId> eventIds =
-                IntStream.range(0, 2 * sideSize).mapToObj(fixture::sendMessage).toList();
-        for (int sender = 0; sender < eventIds.size(); sender++) {
-            for (int receiver = sender % 2; receiver < eventIds.size(); receiver += 2) {
-                fixture.awaitEvent(receiver, eventIds.get(sender));
-            }
-        }
-        return simulation.getNowMillis() - startMillis;
+        return fixture.measureDeliveryMillisAfterCut(sideSize);
     }
 
     /** A new stream of a busy room reports a gap for a moment, and a cut can destroy the end of that report. */

@@ -62,13 +62,7 @@ class CheckpointsTest {
         Checkpoints checkpoints = new Checkpoints(directory, nanos::get);
         checkpoints.deleteAbandoned();
 
-        nanos.set(Checkpoints.LIFETIME.toNanos());
-        checkpoints.deleteAbandoned();
-        assertThat(checkpoint).exists();
-
-        nanos.incrementAndGet();
-        checkpoints.deleteAbandoned();
-        assertThat(checkpoint).doesNotExist();
+        assertDeletedAfterLifetime(checkpoints, checkpoint, nanos);
     }
 
     @Test
@@ -89,6 +83,11 @@ class CheckpointsTest {
         Path checkpoint = Files.createDirectory(directory.resolve(Database.CHECKPOINT_PREFIX + 1));
         checkpoints.registerCheckpoint(checkpoint);
 
+        assertDeletedAfterLifetime(checkpoints, checkpoint, nanos);
+    }
+
+    private static void assertDeletedAfterLifetime(Checkpoints checkpoints, Path checkpoint, AtomicLong nanos)
+            throws IOException {
         nanos.set(Checkpoints.LIFETIME.toNanos());
         checkpoints.deleteAbandoned();
         assertThat(checkpoint).exists();

@@ -32,14 +32,7 @@ class CanceledLiftTest extends ThreeServerRoom {
     @ValueSource(booleans = {false, true})
     void repairsADemotionWhoseCanceledLiftAnotherRepairCopied(boolean isLiftByPromotedUser) {
         creator.setMembership(room, northAdmin, "ban");
-        setLevel(southAdmin, moderator, 0);
-        north.wallMillis += 60_000;
-        setLevel(northAdmin, member, -1);
-        north.pullFrom(south, room);
-        east.pullFrom(north, room);
-        setLevel(eastAdmin, westAdmin, 0);
-        north.wallMillis += 60_000;
-        setLevel(northAdmin, member, -2);
+        overrideTwoDemotions();
         if (isLiftByPromotedUser) {
             setLevel(northAdmin, bystander, 70);
         }
@@ -66,14 +59,7 @@ class CanceledLiftTest extends ThreeServerRoom {
     /** The lift needs the level 60, and its sender is concurrently demoted to {@code senderLevel}. */
     private void assertLevelAfterCopiedLift(long senderLevel, long expectedLevel) {
         setLevel(creator, northAdmin, senderLevel);
-        setLevel(southAdmin, moderator, 0);
-        north.wallMillis += 60_000;
-        setLevel(northAdmin, member, -1);
-        north.pullFrom(south, room);
-        east.pullFrom(north, room);
-        setLevel(eastAdmin, westAdmin, 0);
-        north.wallMillis += 60_000;
-        setLevel(northAdmin, member, -2);
+        overrideTwoDemotions();
         setLevel(northAdmin, moderator, 60);
         repairOnEast();
         assertThat(getEastLevel(moderator)).isEqualTo(60);
@@ -133,6 +119,17 @@ class CanceledLiftTest extends ThreeServerRoom {
         setLevel(eastAdmin, moderator, 0);
         north.wallMillis += 60_000;
         setLevel(northAdmin, member, -1);
+    }
+
+    private void overrideTwoDemotions() {
+        setLevel(southAdmin, moderator, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, member, -1);
+        north.pullFrom(south, room);
+        east.pullFrom(north, room);
+        setLevel(eastAdmin, westAdmin, 0);
+        north.wallMillis += 60_000;
+        setLevel(northAdmin, member, -2);
     }
 
     private void repairOnEast() {
