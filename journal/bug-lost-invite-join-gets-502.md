@@ -8,4 +8,4 @@ Found by the client tester. The inviter's server was restored after it had deliv
 
 **Test.** `LostInviteTest`.
 
-**Cost.** One query type. The invite stays listed until the user answers it, and the first join can still get 502. So do later ones while the inviter's server awaits an absent member ([more](bug-offline-server-keeps-lost-invite.md)), or runs an earlier release.
+**Cost.** One query type. The invite stays listed until the user answers it, and the first join can still get 502. So do later ones while the inviter's server awaits an absent server, or runs an earlier release.

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An invite has reached the inbox of its user, but not the copy of the room that the user's server follows. */
@@ -72,9 +71,10 @@ class LostInviteTest {
         assertThat(invitee.get("/sync").assertOk().at("/rooms/invite")).hasSize(1);
     }
 
+    /** A server that is no known member can hold the invite, if the restore lost its join too. */
     @ParameterizedTest
-    @CsvSource({"unrelated.test, 403", "peer.test, 502"})
-    void inviteWaitsOnlyForAnUncomparedMember(String uncomparedServerName, int expectedStatus) {
+    @ValueSource(strings = {"unrelated.test", "peer.test"})
+    void inviteWaitsForEveryUncomparedServer(String uncomparedServerName) {
         ApiFixture inviterServer = new ApiFixture(north, backup);
         inviterServer.pullFrom(peer, roomId);
         inviterServer.gateway.recovery = new FinishedRecovery() {
@@ -92,7 +92,7 @@ class LostInviteTest {
 
         assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
 
-        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(expectedStatus);
+        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
     }
 
     @Test

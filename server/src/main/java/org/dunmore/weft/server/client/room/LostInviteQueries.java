@@ -7,7 +7,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -64,23 +63,9 @@ final class LostInviteQueries {
                     && userId.equals(room.getEvent(position).getBody().stateKey());
             RecoveryGate recovery = context.gateway().getRecovery();
             return JsonFields.createObject()
-                    .put(
-                            "lost",
-                            !isHeld
-                                    && recovery.isReady(null)
-                                    && (!recovery.mayLackEvents(roomId)
-                                            || (room != null && isComparedWithAllMembers(room))));
+                    .put("lost", !isHeld && recovery.isReady(null) && !recovery.mayLackEvents(roomId));
         } catch (MalformedDataException _) {
             throw MatrixException.createInvalidParameterError("room_id or event_id is malformed");
         }
-    }
-
-    /** Returns whether {@code room} has other servers and holds all that they hold. Servers outside it may be absent for days. */
-    private boolean isComparedWithAllMembers(Room room) {
-        RecoveryGate recovery = context.gateway().getRecovery();
-        RoomServers members = room.getServers();
-        return !recovery.isRecovering(room.getId())
-                && members.getJoinedServers().stream().anyMatch(name -> !name.equals(context.serverName()))
-                && recovery.getStatus().uncomparedServerNames().stream().noneMatch(members::isJoined);
     }
 }
