@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.media;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -86,6 +87,12 @@ final class MediaFetcher {
         context.transfers().checkLinks();
         Map<Room, MediaSources> sourcesByRoom = new HashMap<>();
         List.copyOf(fetches.keySet()).forEach(citation -> advanceFetch(citation, sourcesByRoom));
+        // The rate of path searches is limited, so the files take turns, and a new one goes first.
+        fetches.values().stream()
+                .map(Fetch::search)
+                .sorted(Comparator.comparingLong(SourceSearch::getLastPathSearchMillis))
+                .toList()
+                .forEach(SourceSearch::startDuePathSearch);
         if (!fetches.isEmpty()) {
             checkAlarm.wakeAfter(CHECK_INTERVAL_MILLIS);
         }

@@ -1,6 +1,10 @@
 package org.dunmore.weft.federation.media;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
@@ -35,8 +39,8 @@ final class MediaResponder implements Connection.StreamWorker {
     private int readCount;
     private int forwardedBytes;
 
-    /** Whether the first request waits for a {@link RemovalChecks} result. The others wait too, to stay in order. */
-    private boolean awaitsCheck;
+    /** The requests that wait for a {@link RemovalChecks} result. Those of one room stay in order. */
+    private final Map<Room, List<Request>> deferredRequestsByRoom = new HashMap<>();
 
     MediaResponder(
             MediaContext context,
@@ -72,7 +76,6 @@ final class MediaResponder implements Connection.StreamWorker {
     public boolean hasWork() {
         long now = context.getNow();
         return !requests.isEmpty()
-                && !awaitsCheck
                 && readCount < MAX_READ_COUNT
                 && forwardedBytes < MAX_FORWARDED_BYTES
                 && budget.getAvailableMillis(now) <= now;
@@ -92,13 +95,8 @@ final class MediaResponder implements Connection.StreamWorker {
         }
         CompletableFuture<RemovalChecks.Result> check = removalChecks.checkRemoval(
                 room, connection.getPeer().getName(), MediaMessage.RemovalQuery.MAX_HOP_LIMIT);
-        if (!check.isDone()) {
-            requests.addFirst(request);
-            awaitsCheck = true;
-            var _ = check.thenRun(() -> {
-                awaitsCheck = false;
-                scheduleWork();
-            });
+        if (!check.isDone() || deferredRequestsByRoom.containsKey(room)) {
+            deferRequest(request, room, check);
             return REQUEST_COST;
         }
         if (check.resultNow() == RemovalChecks.Result.REMOVED) {
@@ -117,6 +115,20 @@ final class MediaResponder implements Connection.StreamWorker {
             handleMissingFile(request, citation);
         }
         return REQUEST_COST;
+    }
+
+    private void deferRequest(Request request, Room room, CompletableFuture<?> check) {
+        List<Request> deferredRequests = deferredRequestsByRoom.computeIfAbsent(room, _ -> new ArrayList<>());
+        deferredRequests.add(request);
+        heldCount++;
+        if (deferredRequests.size() == 1) {
+            var _ = check.thenRun(() -> {
+                deferredRequestsByRoom.remove(room);
+                heldCount -= deferredRequests.size();
+                deferredRequests.reversed().forEach(requests::addFirst);
+                scheduleWork();
+            });
+        }
     }
 
     private void scheduleWork() {

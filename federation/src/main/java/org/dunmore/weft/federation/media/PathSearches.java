@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
@@ -34,7 +36,12 @@ final class PathSearches {
 
     private static final long TIMEOUT_MILLIS = 20_000;
     private static final long POLL_INTERVAL_MILLIS = 500;
-    private static final int MAX_NEXT_HOP_COUNT = 1024;
+
+    /** A metered peer is queried this much later than the others, so that a path without it wins. */
+    private static final long METERED_DELAY_MILLIS = 3000;
+
+    private static final long MAX_METERED_INTERVAL_MILLIS = 600_000;
+    private static final int MAX_CACHED_CITATION_COUNT = 1024;
     private static final int OWN_SEARCHES_PER_SECOND = 4;
     private static final int PEER_SEARCHES_PER_SECOND = 16;
     private static final int BURST_SECONDS = 4;
@@ -42,9 +49,14 @@ final class PathSearches {
     /** {@code relayCount} is the number of servers between this one and the holder. */
     record Path(MediaLink link, MediaManifest manifest, int relayCount) {}
 
+    /** Delays a citation's queries to metered peers, until the set of unreachable members changes. */
+    private record MeteredBackoff(Backoff backoff, int unreachableMembersHash) {}
+
     private final MediaContext context;
     private final Map<Citation, Search> searches = new HashMap<>();
     private final LinkedHashMap<Citation, MediaLink> nextHops = new LinkedHashMap<>();
+    private final LinkedHashMap<Citation, Integer> fileLengths = new LinkedHashMap<>();
+    private final LinkedHashMap<Citation, MeteredBackoff> meteredBackoffs = new LinkedHashMap<>();
     private final TokenBucket ownBudget = createBudget(OWN_SEARCHES_PER_SECOND);
     private final Map<Peer, TokenBucket> budgetsByPeer = new HashMap<>();
     private final Alarm expiryAlarm;
@@ -64,9 +76,13 @@ final class PathSearches {
     /** Passes on a query for a file that this server lacks, and completes with the first path found. */
     CompletableFuture<Optional<Path>> forwardQuery(Citation citation, int hopLimit, Peer requester) {
         TokenBucket budget = budgetsByPeer.computeIfAbsent(requester, _ -> createBudget(PEER_SEARCHES_PER_SECOND));
-        CompletableFuture<Optional<Path>> result =
-                hopLimit == 0 ? null : tryStartSearch(citation, hopLimit - 1, requester, budget);
-        return result == null ? completedFuture(Optional.empty()) : result;
+        // A query for a file that is known to be too large would displace those of servers that can forward it.
+        CompletableFuture<Optional<Path>> result = hopLimit == 0 || isTooLarge(citation)
+                ? null
+                : tryStartSearch(citation, hopLimit - 1, requester, budget);
+        return result == null
+                ? completedFuture(Optional.empty())
+                : result.thenApply(path -> path.filter(_ -> !isTooLarge(citation)));
     }
 
     /** Requests a range of a file that this server lacks from the next server on the path, if a search has found one. */
@@ -97,7 +113,7 @@ final class PathSearches {
         if (replica == null || searches.containsKey(citation) || !budget.tryAcquire(context.getNow())) {
             return null;
         }
-        Search search = new Search(citation, hopLimit);
+        Search search = new Search(citation, hopLimit, getMeteredBackoff(citation, replica));
         replica.getLinks().stream()
                 .filter(link -> link.getState().getMode() != LinkMode.NONE)
                 .map(RoomLink::getPeer)
@@ -110,9 +126,35 @@ final class PathSearches {
             search.unaskedPeers.add(context.peers().getDirectory().getPeer(senderServer));
         }
         search.unaskedPeers.remove(requester);
+        if (search.meteredBackoff.getEndMillis() > context.getNow()) {
+            search.unaskedPeers.removeIf(Peer::isMetered);
+        } else if (search.unaskedPeers.stream().anyMatch(Peer::isMetered)) {
+            search.meteredBackoff.recordFailure(context.getNow());
+        }
         searches.put(citation, search);
         search.advanceSearch();
         return search.result;
+    }
+
+    private boolean isTooLarge(Citation citation) {
+        return fileLengths.getOrDefault(citation, 1) > context.files().getMaxFetchedBytes();
+    }
+
+    private Backoff getMeteredBackoff(Citation citation, RoomReplica replica) {
+        int hash = replica.getDissemination().getUnreachableMembers().keySet().hashCode();
+        MeteredBackoff entry = meteredBackoffs.get(citation);
+        if (entry == null || entry.unreachableMembersHash != hash) {
+            entry = new MeteredBackoff(new Backoff(MIN_INTERVAL_MILLIS, MAX_METERED_INTERVAL_MILLIS), hash);
+        }
+        putBounded(meteredBackoffs, citation, entry);
+        return entry.backoff;
+    }
+
+    private static <V> void putBounded(SequencedMap<Citation, V> cache, Citation citation, V value) {
+        cache.putLast(citation, value);
+        if (cache.size() > MAX_CACHED_CITATION_COUNT) {
+            cache.pollFirstEntry();
+        }
     }
 
     private void expireRequests() {
@@ -130,6 +172,7 @@ final class PathSearches {
     private final class Search {
         final List<Peer> unaskedPeers = new ArrayList<>();
         final CompletableFuture<Optional<Path>> result = new CompletableFuture<>();
+        final Backoff meteredBackoff;
 
         private final Citation citation;
         private final int hopLimit;
@@ -137,7 +180,8 @@ final class PathSearches {
         private final Alarm alarm = new Alarm(context.node().scheduler(), this::advanceSearch);
         private int unansweredCount;
 
-        Search(Citation citation, int hopLimit) {
+        Search(Citation citation, int hopLimit, Backoff meteredBackoff) {
+            this.meteredBackoff = meteredBackoff;
             this.citation = citation;
             this.hopLimit = hopLimit;
         }
@@ -161,6 +205,9 @@ final class PathSearches {
         }
 
         private void queryPeer(Peer peer) {
+            if (peer.isMetered() && context.getNow() - startMillis < METERED_DELAY_MILLIS) {
+                return;
+            }
             Connection connection = peer.getConnection();
             if (connection == null) {
                 context.peers().getPlanner().requestConnection(peer, DialPriority.LAZY);
@@ -191,10 +238,11 @@ final class PathSearches {
             }
             int relayCount = Math.clamp(reply.progress(), 0, PathQuery.MAX_HOP_LIMIT);
             MediaLink relayedLink = link.createRelayedLink();
-            nextHops.putLast(citation, relayedLink);
-            if (nextHops.size() > MAX_NEXT_HOP_COUNT) {
-                nextHops.pollFirstEntry();
+            putBounded(fileLengths, citation, manifest.length());
+            if (!isTooLarge(citation)) {
+                putBounded(nextHops, citation, relayedLink);
             }
+            meteredBackoff.reset();
             result.complete(Optional.of(new Path(relayCount == 0 ? link : relayedLink, manifest, relayCount)));
         }
     }

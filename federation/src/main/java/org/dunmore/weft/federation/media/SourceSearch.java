@@ -98,6 +98,8 @@ final class SourceSearch {
     private long progress;
     private long storedRangeCount;
     private long storageFailureMillis = Scheduler.DISTANT_PAST;
+    private long lastPathSearchMillis = Scheduler.DISTANT_PAST;
+    private boolean pathSearchDue;
 
     /**
      * @param changeListener runs when {@link #advanceSearch} has new work
@@ -130,6 +132,10 @@ final class SourceSearch {
     /** Returns a number that grows while this server, or one that fetches for it, advances toward this file. */
     long getProgress() {
         return progress;
+    }
+
+    long getLastPathSearchMillis() {
+        return lastPathSearchMillis;
     }
 
     void resetPathBackoff() {
@@ -180,11 +186,9 @@ final class SourceSearch {
         Peer sender = context.peers().getDirectory().getPeer(route.sourceName());
         List<Source> orderedSources = sources.listSources(sender, route.admittedNames());
         // The searches of a server that cannot store the file would displace those of the other servers.
-        if (now - storageFailureMillis >= MAX_PATH_SEARCH_INTERVAL_MILLIS
+        pathSearchDue = now - storageFailureMillis >= MAX_PATH_SEARCH_INTERVAL_MILLIS
                 && pathBackoff.getEndMillis() <= now
-                && orderedSources.stream().noneMatch(this::precedesPathSearch)) {
-            startPathSearch();
-        }
+                && orderedSources.stream().noneMatch(this::precedesPathSearch);
         for (Source source : orderedSources) {
             Attempt attempt = attempts.computeIfAbsent(source.peer(), _ -> new Attempt(source));
             attempt.updateRole(source.role());
@@ -215,9 +219,15 @@ final class SourceSearch {
         return source.role().fetches && (attempt == null || attempt.startMillis == Scheduler.DISTANT_PAST);
     }
 
-    private void startPathSearch() {
+    /** Does nothing unless {@link #advanceSearch} has found a path search due, and the rate of searches admits it. */
+    void startDuePathSearch() {
+        if (!pathSearchDue || result.isDone()) {
+            return;
+        }
         CompletableFuture<Optional<PathSearches.Path>> search = pathSearches.tryStartSearch(citation);
         if (search != null) {
+            pathSearchDue = false;
+            lastPathSearchMillis = context.getNow();
             pathBackoff.recordFailure(context.getNow());
             failOnError(search.thenCompose(
                     path -> path.map(this::transferOverPath).orElseGet(() -> completedFuture(null))));
@@ -296,6 +306,7 @@ final class SourceSearch {
         }
         MediaFiles files = context.files();
         transferring = true;
+        pathSearchDue = false;
         return files.findManifest(citation.mediaId())
                 .thenCompose(stored -> {
                     if (stored.isPresent()

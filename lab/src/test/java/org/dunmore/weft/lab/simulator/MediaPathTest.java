@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -17,6 +18,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage.PathQuery;
+import org.dunmore.weft.federation.wire.MediaMessage.RangeRequest;
 import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.MediaMessage.Status;
 import org.dunmore.weft.federation.wire.Message;
@@ -24,6 +26,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
@@ -32,9 +35,11 @@ class MediaPathTest {
     private static final int FILE_BYTES = 300_000;
     private static final long DOWNLOAD_TIMEOUT_MILLIS = 120_000;
     private static final long OTHER_DOWNLOAD_INTERVAL_MILLIS = 15_000;
+    private static final long REQUEST_INTERVAL_MILLIS = 10_000;
 
     private final Map<SimulatedServer, MemoryMediaFiles> files = new HashMap<>();
     private final Map<SimulatedServer, MediaService> services = new HashMap<>();
+    private Set<Integer> meteredIndexes = Set.of();
     private Simulation simulation;
     private Fixture fixture;
 
@@ -151,6 +156,104 @@ class MediaPathTest {
                 .allSatisfy(values -> assertThat(values).containsOnly(values.getFirst()));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, FILE_BYTES - 1, FILE_BYTES})
+    void meteredServerForwardsOnlyFilesWithinItsSizeLimit(int maxFetchedBytes) {
+        meteredIndexes = Set.of(1);
+        startServers(1, 0, 1, 2);
+        files.get(simulation.getServer(1)).setMaxFetchedBytes(maxFetchedBytes);
+        MediaId id = shareFile(simulation.getServer(0));
+        isolateDepartedUploader(2);
+        List<SimulatedServer> rangeRequesters = recordRangeRequesters();
+
+        var _ = openFile(simulation.getServer(2), id, 0);
+        simulation.runFor(DOWNLOAD_TIMEOUT_MILLIS);
+
+        boolean isWithinLimit = maxFetchedBytes == FILE_BYTES;
+        assertThat(rangeRequesters.contains(simulation.getServer(1))).isEqualTo(isWithinLimit);
+        assertThat(files.get(simulation.getServer(2)).hasFile(id)).isEqualTo(isWithinLimit);
+    }
+
+    /** Servers 1 and 2 both reach the uploader. One of them is metered, or has a size limit below the file's length. */
+    @CartesianTest
+    void pathAvoidsAMeteredOrLimitedServer(
+            @IntRangeSource(from = 1, to = 3) int avoidedIndex,
+            @CartesianTest.Values(booleans = {false, true}) boolean isMetered) {
+        meteredIndexes = isMetered ? Set.of(avoidedIndex) : Set.of();
+        startServers(1, 0, 1, 2, 3);
+        files.get(simulation.getServer(avoidedIndex)).setMaxFetchedBytes(isMetered ? FILE_BYTES : 1);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(0, 1, 2, 3);
+        EventId leaveId = fixture.setMembership(0, 0, "leave");
+        IntStream.rangeClosed(1, 3).forEach(index -> fixture.awaitEvent(index, leaveId));
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(3));
+        List<SimulatedServer> rangeRequesters = recordRangeRequesters();
+
+        var _ = openFile(simulation.getServer(3), id, 0);
+
+        awaitFile(simulation.getServer(3), id, DOWNLOAD_TIMEOUT_MILLIS);
+        assertThat(rangeRequesters).doesNotContain(simulation.getServer(avoidedIndex));
+    }
+
+    @Test
+    void repeatedRequestsForAnOfflineFileRarelyReachAMeteredMember() {
+        meteredIndexes = Set.of(3);
+        startServers(1, 0, 1, 2, 3);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(0, 1, 2, 3);
+        simulation.getServer(0).kill();
+        repeatRequests(simulation.getServer(1), List.of(id), 200_000);
+        List<PathQuery> queries = new ArrayList<>();
+        simulation.addFrameListener((_, target, frame) -> {
+            if (target.getIndex() == 3 && MessageCodec.decode(frame) instanceof Message.Media(PathQuery query)) {
+                queries.add(query);
+            }
+        });
+
+        repeatRequests(simulation.getServer(1), List.of(id), 600_000);
+
+        // Each of 2 neighbors sends at most 3 queries.
+        assertThat(queries).hasSizeBetween(1, 6);
+    }
+
+    @Test
+    void requestsForOfflineFilesDoNotStarveAnotherPathSearch() {
+        startServers(1, 0, 1, 2, 3);
+        List<MediaId> offlineIds = IntStream.range(0, 120)
+                .mapToObj(_ -> shareFile(simulation.getServer(3)))
+                .toList();
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(0, 1, 2, 3);
+        simulation.getServer(3).kill();
+        isolateDepartedUploader(2);
+        SimulatedServer reader = simulation.getServer(2);
+        repeatRequests(reader, offlineIds, 60_000);
+
+        var _ = openFile(reader, id, 0);
+        repeatRequests(reader, offlineIds, 60_000);
+
+        assertThat(files.get(reader).hasFile(id)).isTrue();
+    }
+
+    /** The uploader's removal check for each room lasts until its timeout, because server 2 is unreachable. */
+    @Test
+    void departedUploaderChecksItsRoomsConcurrently() {
+        startServers(1, 0, 1, 2);
+        List<MediaId> ids = new ArrayList<>();
+        for (int roomIndex = 0; roomIndex < 12; roomIndex++) {
+            fixture = new Fixture(simulation, simulation.createRoom(simulation.getServers()));
+            ids.add(shareFile(simulation.getServer(0)));
+            leaveRoomAsUploader();
+        }
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2));
+        simulation.runFor(10_000);
+        SimulatedServer reader = simulation.getServer(2);
+
+        repeatRequests(reader, ids, 60_000);
+
+        assertThat(ids).allMatch(files.get(reader)::hasFile);
+    }
+
     /** With seed 90, two servers with full disks lie between the uploader and the reader. */
     static IntStream listSeeds() {
         return IntStream.concat(IntStream.range(0, 40), IntStream.of(90));
@@ -161,12 +264,45 @@ class MediaPathTest {
         simulation = new Simulation(seed, siteIndexes.length);
         simulation.setRoomVersion(RoomVersion.WEFT_1);
         simulation.getServers().forEach(server -> server.setSite("site" + siteIndexes[server.getIndex()]));
+        meteredIndexes.forEach(index -> simulation.getServer(index).setMetered(true));
         fixture = Fixture.createFixture(simulation, siteIndexes.length);
         for (SimulatedServer server : simulation.getServers()) {
             files.put(server, new MemoryMediaFiles(simulation, server));
             services.put(server, server.getNode().startMedia(files.get(server), server.getProcess()::getView, _ -> -1));
         }
         simulation.runFor(30_000);
+    }
+
+    private void leaveRoomAsUploader() {
+        fixture.awaitConvergence(0, 1, 2);
+        EventId leaveId = fixture.setMembership(0, 0, "leave");
+        fixture.awaitEvent(1, leaveId);
+        fixture.awaitEvent(2, leaveId);
+    }
+
+    /** Makes server 0 leave the room, and cuts it from the server at {@code readerIndex}. */
+    private void isolateDepartedUploader(int readerIndex) {
+        leaveRoomAsUploader();
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(readerIndex));
+    }
+
+    private List<SimulatedServer> recordRangeRequesters() {
+        List<SimulatedServer> requesters = new ArrayList<>();
+        simulation.addFrameListener((source, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Media(RangeRequest _)) {
+                requesters.add(source);
+            }
+        });
+        return requesters;
+    }
+
+    private void repeatRequests(SimulatedServer reader, List<MediaId> ids, long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += REQUEST_INTERVAL_MILLIS) {
+            ids.forEach(id -> {
+                var _ = openFile(reader, id, 0);
+            });
+            simulation.runFor(REQUEST_INTERVAL_MILLIS);
+        }
     }
 
     private MediaId shareFile(SimulatedServer server) {

@@ -23,6 +23,7 @@ final class MemoryMediaFiles implements MediaFiles {
     private final Map<MediaId, String> uploaders = new HashMap<>();
     private final Set<MediaId> retainedIds = new HashSet<>();
     private boolean diskFull;
+    private long maxFetchedBytes = MediaManifest.MAX_LENGTH;
 
     MemoryMediaFiles(Simulation simulation, SimulatedServer server) {
         this.simulation = simulation;
@@ -45,6 +46,10 @@ final class MemoryMediaFiles implements MediaFiles {
         diskFull = value;
     }
 
+    void setMaxFetchedBytes(long value) {
+        maxFetchedBytes = value;
+    }
+
     int getStoredLength(MediaId id) {
         return storedLengths.getOrDefault(id, 0);
     }
@@ -61,7 +66,7 @@ final class MemoryMediaFiles implements MediaFiles {
 
     @Override
     public long getMaxFetchedBytes() {
-        return MediaManifest.MAX_LENGTH;
+        return maxFetchedBytes;
     }
 
     @Override
