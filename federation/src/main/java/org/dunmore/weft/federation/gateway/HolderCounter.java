@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -19,12 +20,13 @@ import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Presence;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the servers that hold an event, by a query that spreads over a room's eager links. The links can form a cycle,
+ * Counts the servers that hold an event, by a query that spreads over a room's links. The links can form a cycle,
  * so a response is a set of name hashes, and a server that is reached twice counts once.
  */
 public final class HolderCounter {
@@ -40,11 +42,15 @@ public final class HolderCounter {
     /** Beyond this rate in a room, a server answers for itself alone, so that a query is amplified only so far. */
     private static final int QUERIES_PER_SECOND = 5;
 
+    private static final int NO_QUERY_ID = 0;
+
     private final Scheduler scheduler;
     private final long ownNameHash;
     private final Replicator replicator;
     private final Requests requests;
     private final Map<RoomId, TokenBucket> budgets = new HashMap<>();
+    private final Set<Long> recentQueryIds = new HashSet<>();
+    private int ownQueryCount;
 
     public HolderCounter(Scheduler scheduler, Peer self, Replicator replicator, Requests requests) {
         this.scheduler = scheduler;
@@ -55,7 +61,7 @@ public final class HolderCounter {
 
     public CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId) {
         long startMillis = scheduler.getNow();
-        return findHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, null)
+        return startQuery(roomId, eventId)
                 .thenCompose(hashes -> scheduler.getNow() - startMillis < MIN_STALL_MILLIS
                         ? CompletableFuture.completedFuture(hashes)
                         : repeatQuery(roomId, eventId, hashes))
@@ -65,17 +71,28 @@ public final class HolderCounter {
     private CompletableFuture<List<Long>> repeatQuery(RoomId roomId, EventId eventId, List<Long> knownHashes) {
         CompletableFuture<Void> delay = new CompletableFuture<>();
         scheduler.scheduleAction(scheduler.getNow() + REPAIR_DELAY_MILLIS, () -> delay.complete(null));
-        return delay.thenCompose(_ -> findHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, null))
+        return delay.thenCompose(_ -> startQuery(roomId, eventId))
                 .thenApply(hashes -> Stream.concat(knownHashes.stream(), hashes.stream())
                         .distinct()
                         .toList());
+    }
+
+    private CompletableFuture<List<Long>> startQuery(RoomId roomId, EventId eventId) {
+        // The wall clock makes the ID differ from those before a restart.
+        long queryId = ownNameHash ^ ((scheduler.getWallMillis() << Short.SIZE) + ownQueryCount++);
+        return findHolders(replicator.findReplica(roomId), eventId, TIMEOUT_MILLIS, queryId, null);
     }
 
     public void handleQuery(Connection connection, HoldersQuery query) {
         RoomReplica replica = replicator.findReplica(query.roomId());
         boolean permitted =
                 replica != null && replica.isMember(connection.getPeer().getName());
-        var _ = findHolders(permitted ? replica : null, query.eventId(), query.timeoutMillis(), connection.getPeer())
+        var _ = findHolders(
+                        permitted ? replica : null,
+                        query.eventId(),
+                        query.timeoutMillis(),
+                        query.queryId(),
+                        connection.getPeer())
                 .thenAccept(hashes -> connection.sendMessage(new Response(
                         query.requestId(),
                         new ByteWriter()
@@ -85,23 +102,28 @@ public final class HolderCounter {
 
     /** Completes with the name hashes of the members that hold the event, each once. */
     private CompletableFuture<List<Long>> findHolders(
-            @Nullable RoomReplica replica, EventId eventId, int timeoutMillis, @Nullable Peer requester) {
+            @Nullable RoomReplica replica, EventId eventId, int timeoutMillis, long queryId, @Nullable Peer requester) {
         if (replica == null || replica.getRoom().findPosition(eventId) < 0) {
             return CompletableFuture.completedFuture(List.of());
         }
         RoomId roomId = replica.getRoom().getId();
         CompletableFuture<List<Long>> holders = CompletableFuture.completedFuture(List.of(ownNameHash));
-        if (!budgets.computeIfAbsent(roomId, _ -> new TokenBucket(QUERIES_PER_SECOND, 4 * QUERIES_PER_SECOND))
-                .tryAcquire(scheduler.getNow())) {
+        if (recentQueryIds.contains(queryId)
+                || !budgets.computeIfAbsent(roomId, _ -> new TokenBucket(QUERIES_PER_SECOND, 4 * QUERIES_PER_SECOND))
+                        .tryAcquire(scheduler.getNow())) {
             return holders;
         }
-        for (RoomLink link : replica.getLinks()) {
+        if (queryId != NO_QUERY_ID) {
+            recentQueryIds.add(queryId);
+            scheduler.scheduleAction(scheduler.getNow() + timeoutMillis, () -> recentQueryIds.remove(queryId));
+        }
+        for (RoomLink link : listQueriedLinks(replica, queryId)) {
             int remainingMillis = timeoutMillis - HOP_MILLIS - link.getPeer().getRoundTripMillis();
-            if (link.getState().isTreeEdge() && !link.getPeer().equals(requester) && remainingMillis > 0) {
+            if (!link.getPeer().equals(requester) && remainingMillis > 0) {
                 CompletableFuture<List<Long>> reported = requests.sendRequest(
                                 link.getPeer(),
                                 timeoutMillis,
-                                id -> new HoldersQuery(roomId, id, eventId, remainingMillis))
+                                id -> new HoldersQuery(roomId, id, eventId, remainingMillis, queryId))
                         .thenApply(payload -> new ByteReader(payload)
                                 .readList(Presence.MAX_MEMBERS, "holder count", ByteReader::readLong))
                         .exceptionally(_ -> List.of());
@@ -109,6 +131,34 @@ public final class HolderCounter {
             }
         }
         return holders;
+    }
+
+    /**
+     * Returns the tree edges, the bridges, and the lazy links to members that neither reach. A query without an ID
+     * would circulate on those, so it takes only tree edges.
+     */
+    private static List<RoomLink> listQueriedLinks(RoomReplica replica, long queryId) {
+        if (queryId == NO_QUERY_ID) {
+            return replica.getLinks().stream()
+                    .filter(link -> link.getState().isTreeEdge())
+                    .toList();
+        }
+        Set<Integer> reachedHashes = replica.getLinks().stream()
+                .filter(HolderCounter::isTreeEdgeOrBridge)
+                .flatMap(link -> link.getState().getPresence().stream())
+                .collect(Collectors.toSet());
+        return replica.getLinks().stream()
+                .filter(link -> isTreeEdgeOrBridge(link)
+                        || (link.getState().getMode() != LinkMode.NONE
+                                && link.getPeer().isConnected()
+                                && replica.isMember(link.getPeer().getName())
+                                && !reachedHashes.contains((int) (link.getPeer().getNameHash() >>> Integer.SIZE))))
+                .toList();
+    }
+
+    private static boolean isTreeEdgeOrBridge(RoomLink link) {
+        return link.getState().isTreeEdge()
+                || (link.getState().isEager() && link.getSubscription().isFetching());
     }
 
     private static List<Long> mergeHolders(RoomReplica replica, List<Long> knownHashes, List<Long> reportedHashes) {

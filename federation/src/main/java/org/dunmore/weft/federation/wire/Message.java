@@ -336,8 +336,13 @@ public sealed interface Message {
     /** Says that the receiver is not in the room, by an event of {@code writerName} that the sender cannot prove. */
     record RemovalHint(RoomId roomId, String writerName) implements RoomMessage {}
 
-    /** Asks which servers behind an eager link hold an event. Answered by a {@link Response} with their name hashes. */
-    record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis) implements RoomMessage {}
+    /**
+     * Asks which servers behind a link hold an event. Answered by a {@link Response} with their name hashes.
+     *
+     * @param queryId the same on every hop, or 0 if the sender states none
+     */
+    record HoldersQuery(RoomId roomId, int requestId, EventId eventId, int timeoutMillis, long queryId)
+            implements RoomMessage {}
 
     /** Asks, for a user who is about to join, which members are in the sender's site. Answered by a {@link Response}. */
     record NearMembersQuery(RoomId roomId, int requestId, String userId) implements RoomMessage {}

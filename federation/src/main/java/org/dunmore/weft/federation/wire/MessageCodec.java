@@ -170,11 +170,15 @@ public final class MessageCodec {
                         .writeList(m.tips(), EventId::write);
             case Message.NearMembersQuery m ->
                 writeHeader(70, m, out).writeVarint(m.requestId()).writeString(m.userId());
-            case HoldersQuery m ->
+            case HoldersQuery m -> {
                 writeHeader(29, m, out)
                         .writeVarint(m.requestId())
                         .writeBytes(m.eventId().toBytes())
                         .writeVarint(m.timeoutMillis());
+                if (m.queryId() != 0) {
+                    out.writeLong(m.queryId());
+                }
+            }
         }
         return out.toByteArray();
     }
@@ -287,7 +291,12 @@ public final class MessageCodec {
             case 27 -> readInvite(in);
             case 28 -> new Receipt(RoomId.read(in), EventId.read(in), in.readBoolean(), readTips(in));
             case 29 ->
-                new HoldersQuery(RoomId.read(in), in.readVarint(), EventId.read(in), in.readVarint(10_000, "timeout"));
+                new HoldersQuery(
+                        RoomId.read(in),
+                        in.readVarint(),
+                        EventId.read(in),
+                        in.readVarint(10_000, "timeout"),
+                        in.getRemaining() > 0 ? in.readLong() : 0);
             case 70 ->
                 new Message.NearMembersQuery(
                         RoomId.read(in), in.readVarint(), in.readString(Identifiers.MAX_BYTES, "user ID length"));

@@ -116,7 +116,7 @@ class MessageCodecTest {
             new Receipt(room, id, true, List.of(id)),
             new RemovalHint(room, "west.test"),
             new Message.NearMembersQuery(room, 7, "@ana:a.example"),
-            new HoldersQuery(room, 6, id, 500));
+            new HoldersQuery(room, 6, id, 500, 7));
 
     @Test
     void roundTripsEveryMessage() {

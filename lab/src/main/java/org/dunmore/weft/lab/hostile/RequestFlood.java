@@ -55,7 +55,7 @@ final class RequestFlood implements Attack {
                     new DirectoryDigest(context.random.nextLong(), 0),
                     new DirectorySummary(List.of()),
                     new Query(requestId++, new byte[0]),
-                    new HoldersQuery(roomId, requestId++, roomId.createEventId(), 10_000),
+                    new HoldersQuery(roomId, requestId++, roomId.createEventId(), 10_000, 0),
                     new Offer(roomId, context.drawEventId()),
                     new Announce(roomId, context.drawEventIds(4)),
                     new UnknownRoom(roomId),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
@@ -49,9 +50,38 @@ class HolderCountTest {
         }
     }
 
+    /** Cuts leave a chain of four sites. In some rooms it carries events over links that are no tree edges. */
+    @Test
+    void countInAChainIncludesEveryServer() {
+        Simulation chain = new Simulation(1, 4);
+        chain.getServers().forEach(server -> server.setSite("site" + server.getIndex()));
+        chain.startServers();
+        List<RoomId> roomIds = Stream.generate(() -> chain.createRoom(chain.getServers()))
+                .limit(16)
+                .toList();
+        chain.getNetwork().cutGroups(chain.selectServers(0), chain.selectServers(2, 3));
+        chain.getNetwork().cutGroups(chain.selectServers(1), chain.selectServers(3));
+
+        for (RoomId roomId : roomIds) {
+            EventId eventId = chain.awaitResult(chain.getUser(2).sendMessage(roomId));
+            chain.runFor(70_000);
+
+            assertThat(chain.getServers()).allMatch(server -> server.hasEvent(roomId, eventId));
+            for (int index = 0; index < 4; index++) {
+                assertThat(countHolders(chain, index, roomId, eventId))
+                        .as("server %d in room %d", index, roomIds.indexOf(roomId))
+                        .isEqualTo(4);
+            }
+        }
+    }
+
     private static int countHolders(Simulation simulation, RoomId roomId, EventId eventId) {
+        return countHolders(simulation, 0, roomId, eventId);
+    }
+
+    private static int countHolders(Simulation simulation, int serverIndex, RoomId roomId, EventId eventId) {
         CompletableFuture<Integer> count = new CompletableFuture<>();
-        ServerProcess process = simulation.getServer(0).getProcess();
+        ServerProcess process = simulation.getServer(serverIndex).getProcess();
         process.runTask(() -> {
             var _ = process.getNode().countHolders(roomId, eventId).thenAccept(count::complete);
         });

@@ -80,7 +80,7 @@ class RandomMessageTest {
                 case 5 -> new UnknownRoom(roomId);
                 case 6 -> new Offer(roomId, drawId());
                 case 7 -> new Receipt(roomId, drawId(), random.nextBoolean(), List.of(drawId()));
-                case 8 -> new HoldersQuery(roomId, drawNumber(), drawId(), random.nextInt(10_001));
+                case 8 -> new HoldersQuery(roomId, drawNumber(), drawId(), random.nextInt(10_001), 0);
                 case 9 -> new Response(drawNumber(), new byte[random.nextInt(3)]);
                 case 10 ->
                     new Invite(
