@@ -137,6 +137,7 @@ test("the banner of an undelivered invite needs no member event of the invitee",
 });
 
 const KICK_WITH_DRAFT = /removed you from.*half a report/s;
+const UNBAN_WITH_DRAFT = /is lifted.*half a report/s;
 
 test("a closed page reports a kick that an invite and its withdrawal have followed", async () => {
   const [owner, user] = await pages.registerUsers(0, 0);
@@ -169,6 +170,24 @@ for (const missesKick of [false, true]) {
     assert.match(await page.locator("#removal").innerText(), expectedNotice);
     await reloadAndSync(page);
     assert.match(await page.locator("#removal").innerText(), KICK_WITH_DRAFT);
+  });
+}
+
+for (const missesBan of [false, true]) {
+  test(`an unban notice keeps the draft after a withdrawn invite, with missesBan=${missesBan}`, async () => {
+    const [owner, user] = await pages.registerUsers(0, 0);
+    const roomId = await owner.createRoom("Unbanned", user);
+    const page = await pages.openRoom(user, "Unbanned");
+    await page.locator("#draft").fill("half a report");
+    const steps = missesBan ? [["ban", "unban", "invite"], ["kick"]] : [["ban"], ["unban", "invite", "kick"]];
+    for (const actions of steps) {
+      await page.goto("about:blank");
+      for (const action of actions) await changeMembership(owner, roomId, action, user);
+      await Promise.all([page.waitForRequest(/since=/), page.goBack({ waitUntil: "commit" })]);
+      await page.locator("#removal").or(page.getByText("Invite from")).first().waitFor();
+    }
+    await reloadAndSync(page);
+    await page.locator("#removal", { hasText: UNBAN_WITH_DRAFT }).waitFor();
   });
 }
 
@@ -206,6 +225,28 @@ test("a ban and an unban of a moderator in a split keep the other side's promoti
 
 test("a kick of a moderator in a split keeps the other side's promotion", async (context) => {
   assert.equal(await moderateDuringPromotion(context, "Split kick", ["Kick"]), 50);
+});
+
+test("a kick demotes nobody if the page notices a split while its dialog is open", async () => {
+  const [owner, moderator] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Open dialog", moderator);
+  await promoteUser(owner, roomId, moderator);
+  const page = await pages.openRoom(owner, "Open dialog");
+  await clickButton(page, "People");
+  await clickButton(findPerson(page, moderator), "Kick");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("ends their moderator rights").waitFor();
+  const status = await page.evaluate(
+    ([path, token]) => fetch(path, { headers: { authorization: `Bearer ${token}` } }).then((body) => body.json()),
+    [`/_weft/client/v1/rooms/${roomId}/status`, owner.accessToken],
+  );
+  status.unreachable = [{ server: "camp.test", since_ts: status.server_ts }];
+  await page.route(/\/rooms\/[^/]+\/status$/, (route) => route.fulfill({ json: status }));
+  await dialog.getByText("Demote them when all servers are reachable").waitFor();
+  await clickButton(dialog, "Kick");
+  await owner.waitForMembership(roomId, moderator, "leave");
+  const { users } = await owner.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`);
+  assert.equal(users[moderator.id], 50);
 });
 
 test("a kick or an unban demotes a moderator, and one who has left can be demoted", async () => {

@@ -170,11 +170,11 @@ export class Room {
     const endsInvite = member.sender !== ownUserId && member.unsigned?.prev_content?.membership === "invite";
     const isWithdrawal = endsInvite && member.content.membership === "leave";
     if (previous.content.membership !== "join") {
-      if (isWithdrawal && previous.content.membership === "leave") {
+      if (isWithdrawal && ["leave", "ban"].includes(previous.content.membership)) {
         const isLaterDeparture =
           departure?.unsigned?.prev_content?.membership === "join" &&
           getArrivalIndex(departure) > getArrivalIndex(previous);
-        this.state.applyEvents([isLaterDeparture ? departure : previous]);
+        this.#restoreDeparture(isLaterDeparture ? departure : previous);
       } else {
         this.isJoinCanceled &&= getArrivalIndex(member) < 0;
       }
@@ -202,7 +202,16 @@ export class Room {
     }
     // The withdrawal of an invite cancels the join only if nothing has ended that join before.
     this.isJoinCanceled = !followsJoin(member) || (endsInvite && !removal);
-    if (isWithdrawal && removal) this.state.applyEvents([removal]);
+    if (isWithdrawal && removal) this.#restoreDeparture(removal);
+  }
+
+  /**
+   * Replaces the withdrawal of an invite with the earlier `departure`. If that is a ban, the invite shows it is lifted.
+   * @param {MatrixEvent} departure
+   */
+  #restoreDeparture(departure) {
+    this.state.applyEvents([departure]);
+    if (departure.content.membership === "ban") this.moderation.liftedBanId = departure.event_id;
   }
 
   /**

@@ -8,7 +8,7 @@ import { h, useLayoutEffect, useRef } from "./preact.js";
  * @property {string} question names the target and the room on which `action` acts
  * @property {TextKey} label
  * @property {(reason: string) => unknown} action
- * @property {string} [warning]
+ * @property {string | (() => string)} [warning] a function is called at each rendering
  * @property {boolean} [asksReason]
  */
 
@@ -29,7 +29,8 @@ export function renderOpenDialog() {
 
 /** @param {{confirmation: Confirmation}} props */
 function Dialog({ confirmation }) {
-  const { question, label, action, warning, asksReason } = confirmation;
+  const { question, label, action, asksReason } = confirmation;
+  const warning = typeof confirmation.warning === "function" ? confirmation.warning() : confirmation.warning;
   const dialog = useRef(/** @type {HTMLDialogElement | null} */ (null));
   useLayoutEffect(() => dialog.current?.showModal(), []);
   const closeDialog = () => openConfirmation === confirmation && showConfirmation(undefined);

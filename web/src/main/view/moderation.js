@@ -25,11 +25,12 @@ export function renderUserActions(room, userId) {
   const canBan = outranksTarget && state.hasPower(ownUserId, "ban");
   const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
   const isModerator = state.hasPower(userId, "ban");
-  const isSplit = room.network.status?.unreachable.some(({ invited }) => !invited) ?? false;
+  // A dialog can be open when the page notices a split, so its warning and its action call this.
+  const isSplit = () => room.network.status?.unreachable.some(({ invited }) => !invited) ?? false;
   /** @param {"kick" | "ban" | "unban"} change */
   const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
   // Power levels are one event, which replaces a concurrent one from the other side of a split.
-  const splitWarning = isSplit ? getText("rightsInSplit") : "";
+  const getSplitWarning = () => (isSplit() ? getText("rightsInSplit") : "");
   /**
    * A power level outlasts a kick or a ban, and would apply again after a join. A banned user cannot join, so the unban demotes.
    * In a split neither demotes, because that could undo the promotions of the other side.
@@ -39,11 +40,10 @@ export function renderUserActions(room, userId) {
   const createDemotingAction = (change) => {
     if (!isModerator) return { action: createAction(change) };
     if (!canSetPower) return { warning: getText("kickKeepsRights"), action: createAction(change) };
-    if (isSplit) return { warning: getText("splitKeepsRights"), action: createAction(change) };
     return {
-      warning: getText("kickEndsRights"),
+      warning: () => getText(isSplit() ? "splitKeepsRights" : "kickEndsRights"),
       action: async (reason) => {
-        await setModerator(room, userId, false);
+        if (!isSplit()) await setModerator(room, userId, false);
         await changeMembership(room, change, userId, reason);
       },
     };
@@ -55,14 +55,14 @@ export function renderUserActions(room, userId) {
       membership === "join" && {
         label: "promote",
         questionKey: "confirmPromote",
-        warning: splitWarning,
+        warning: getSplitWarning,
         action: () => setModerator(room, userId, true),
       },
     canSetPower &&
       isModerator && {
         label: "demote",
         questionKey: "confirmDemote",
-        warning: isOwn && state.isLastModerator() ? getText("lastModerator") : splitWarning,
+        warning: isOwn && state.isLastModerator() ? getText("lastModerator") : getSplitWarning,
         action: () => setModerator(room, userId, false),
       },
     canKick &&
