@@ -10,4 +10,4 @@
 
 **Test.** "after a future timestamp of an event without a row, the server orders the next message" in `web/test/client/timeline.js`. It alters the timestamp in the sync response.
 
-**Open.** The page does not know of such an event if it arrived before the page was opened, or in a gap of the sync. A concurrent message is then shown last until the window is next loaded.
+**Open.** The page does not know of such an event if it arrived before the page was opened, or in a gap of the sync. A concurrent message is then shown last until the window is next loaded: see [reopened-page-misorders-after-skew](bug-reopened-page-misorders-after-skew.md).

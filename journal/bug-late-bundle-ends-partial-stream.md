@@ -26,3 +26,4 @@ If the stream counted events that another source had already delivered, or an or
 
 A live pack states no backlog, and a redaction that an earlier release stored has no source. For those, a late bundle is still evidence if no stream has announced more.
 In both cases no peer has told the origin of the demotion ([erasure.md](../docs/erasure.md#missing-events)).
+`IncompleteRoomErasureTest.lateBundleIsNoEvidenceForARedactionFromALivePack` is expected to fail. A fix needs an order between a bundle and a live pack, which neither states.

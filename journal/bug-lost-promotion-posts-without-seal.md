@@ -6,6 +6,7 @@ Found by the tester of the fix for forks. In an announcement room, a hostile ser
 
 **Fix.** If a message ignores no demotion, it ignores the oldest winning power levels outside its past. Later edits do not change that event, so the evidence accumulates. This also covers a lost `events_default` or `users_default`.
 
-**Limit.** As for a demotion, only the server that wrote those levels seals. If a ban canceled the promotion and the message has all winning levels in its past, a seal needs another edit of the levels.
+**Limit.** As for a demotion, only the server that wrote those levels seals. If a ban canceled the promotion and the message has all winning levels in its past, a seal needs another edit of the levels
+(`AutoSealTest.sealsAUserWhoPostsUnderAPromotionThatABanCanceled`, expected to fail). The seal would have to name the ban of another user, which the specification and the checker do not permit.
 
 **Test.** `AutoSealTest.sealsAUserWhoPostsUnderAPromotionThatLostItsKey`.

@@ -258,3 +258,27 @@ test("after a future timestamp of an event without a row, the server orders the 
   );
   await waitUntilOnScreen(page, "possibly concurrent");
 });
+
+const UNSEEN_SKEW = { todo: "the page does not know the timestamps of events that arrived before it was opened" };
+
+test("a healed message has the server's order after skew that the page has not seen", UNSEEN_SKEW, async (context) => {
+  const [reader, remoteWriter] = await pages.registerUsers(0, 1);
+  const roomId = await reader.createRoom("Unseen skew", remoteWriter);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await remoteWriter.sendText(roomId, "healed");
+  await reader.sendText(roomId, "local");
+  const page = await pages.openRoom(reader, "Unseen skew");
+  await waitUntilOnScreen(page, "local");
+  // As after a future-dated ancestor of "local", the message that sorts first gets the higher timestamp.
+  await page.evaluate(() => {
+    const skewEvent = (_, value) =>
+      value?.content?.body === "healed" ? { ...value, origin_server_ts: value.origin_server_ts + 3_600_000 } : value;
+    Response.prototype.json = async function () {
+      return JSON.parse(await this.text(), skewEvent);
+    };
+  });
+  pages.cluster.runCommand("heal");
+  await waitUntilOnScreen(page, "healed");
+  assert.deepEqual(await readTexts(page), await reader.readBodies(roomId));
+});

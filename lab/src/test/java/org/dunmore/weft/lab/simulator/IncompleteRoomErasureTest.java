@@ -104,6 +104,31 @@ class IncompleteRoomErasureTest {
         assertOutcomeAfterHeal(isDemoted);
     }
 
+    /** The link fails before the origin has the source's heads, and the bundle predates the source's demotion. */
+    @Test
+    @ExpectedToFail("a live pack states no backlog, so any bundle with the redaction counts as the source's heads")
+    void lateBundleIsNoEvidenceForARedactionFromALivePack() {
+        fixture.splitNetwork(CREATOR);
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
+        simulation.runFor(OUTAGE_MILLIS);
+        EventId demotion = setModeratorLevel(CREATOR, 0);
+        EventId redaction = redactTarget(MODERATOR);
+        fixture.awaitEvent(ORIGIN, redaction);
+        fixture.splitNetwork(ORIGIN);
+        List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false);
+        fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR));
+        fixture.awaitEvent(MODERATOR, demotion);
+        simulation.runFor(OUTAGE_MILLIS);
+        assertThat(isErased(ORIGIN)).as("erased before the bundle").isFalse();
+
+        BundleTransport.importBundle(fixture, ORIGIN, lateBundle);
+        simulation.runFor(OUTAGE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).as("erased after the bundle").isFalse();
+        assertOutcomeAfterHeal(true);
+    }
+
     @Test
     void removalOfTheSourceEndsTheWait() {
         importTruncatedBundle(createBacklog(false, 0));

@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,25 +15,32 @@ class RelaySearchTest {
     @ParameterizedTest
     @CsvSource({"1, 90", "2, 100", "3, 110", "4, 120"})
     void campsMeetAtTheOnlySiteThatReturns(long seed, int splitSeconds) {
-        assertCampsMeet(seed, splitSeconds, "depot");
+        assertCampsMeet(seed, splitSeconds, index -> index == DEPOT ? "depot" : "headquarters");
     }
 
     @Test
     @ExpectedToFail("the idle traffic of a metered server permits too few probes for 21 relays in 60 s")
     void campsMeetAtTheOnlyServerThatReturns() {
         for (long seed = 1; seed <= 4; seed++) {
-            assertCampsMeet(seed, 90, "headquarters");
+            assertCampsMeet(seed, 90, _ -> "headquarters");
         }
     }
 
-    private static void assertCampsMeet(long seed, int splitSeconds, String depotSite) {
+    @Test
+    @ExpectedToFail("each other site is probed once in 25 s times the number of sites")
+    void campsMeetAtTheOnlyOneOfManySitesThatReturns() {
+        for (long seed = 1; seed <= 4; seed++) {
+            assertCampsMeet(seed, 90, index -> "depot" + index);
+        }
+    }
+
+    private static void assertCampsMeet(long seed, int splitSeconds, IntFunction<String> siteByIndex) {
         Simulation simulation = new Simulation(seed, 23);
         List<SimulatedServer> camps = simulation.selectServers(0, 1);
         List<SimulatedServer> depot = simulation.selectServers(DEPOT);
         List<SimulatedServer> relays = simulation.getServers().subList(DEPOT, 23);
         List<SimulatedServer> headquarters = relays.subList(1, relays.size());
-        headquarters.forEach(server -> server.setSite("headquarters"));
-        simulation.getServer(DEPOT).setSite(depotSite);
+        relays.forEach(server -> server.setSite(siteByIndex.apply(server.getIndex())));
         simulation.getServers().forEach(server -> server.setSeeds(headquarters.subList(0, 1)));
         simulation.getNetwork().addLink(headquarters, depot, 2_000_000, 300, 0);
         for (SimulatedServer camp : camps) {

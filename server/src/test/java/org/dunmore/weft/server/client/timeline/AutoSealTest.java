@@ -57,6 +57,20 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
+    @ExpectedToFail("the messages follow all winning power levels, and the ban that they ignore names another user")
+    void sealsAUserWhoPostsUnderAPromotionThatABanCanceled() {
+        String levels = "{'events_default':10,'users':{'%s':100,'%s':%d}}";
+        creator.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 0));
+        healServers();
+        carol.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 10));
+        creator.setMembership(room, carol, "ban");
+        evadeUntilSealed();
+        sendFromBob("void");
+
+        assertTextsAfterEvasion();
+    }
+
+    @Test
     void doesNotSealForEventsThatArriveUntilTheOfferEnds() {
         creator.setMembership(room, bob, "ban");
         sendFromBob("first");
