@@ -215,6 +215,24 @@ class ReactivationTest {
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
     }
 
+    /** A recovery fetches no room in which the server has only an invite. */
+    @Test
+    @ExpectedToFail("the loss cutoff ends with the recovery")
+    void lostInviteThatArrivesAfterTheRecoveryIsEnded() {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        inviteNurse(roomId);
+        restoreBackup(backup);
+        deactivateNurse();
+        reactivateNurse();
+        isRecovering = false;
+        startServer(south.store);
+
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, -86_400_000})
     void inviteAfterAReactivationInARecoveryIsKept(long clockStepMillis) {
