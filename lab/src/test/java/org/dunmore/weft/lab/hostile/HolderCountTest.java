@@ -11,6 +11,7 @@ import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 only asks every member for an eager link, so that a query reaches it on several paths. */
 class HolderCountTest {
@@ -54,6 +55,34 @@ class HolderCountTest {
     @Test
     void countInAChainIncludesEveryServer() {
         Simulation chain = new Simulation(1, 4);
+        for (RoomId roomId : createChainRooms(chain)) {
+            EventId eventId = chain.awaitResult(chain.getUser(2).sendMessage(roomId));
+            chain.runFor(70_000);
+
+            assertThat(chain.getServers()).allMatch(server -> server.hasEvent(roomId, eventId));
+            for (int index = 0; index < 4; index++) {
+                assertThat(countHolders(chain, index, roomId, eventId))
+                        .as("server %d in room %s", index, roomId)
+                        .isEqualTo(4);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail("presence reports do not cross the lazy links that carry a chain's events")
+    void statusInAChainListsNoUnreachableServer() {
+        Simulation chain = new Simulation(1, 4);
+        List<RoomId> roomIds = createChainRooms(chain);
+        chain.runFor(70_000);
+
+        for (RoomId roomId : roomIds) {
+            assertThat(chain.getServer(2).getNode().getRoomStatus(roomId).unreachableSince())
+                    .isEmpty();
+        }
+    }
+
+    /** Starts the four servers of {@code chain}, creates shared rooms, and cuts all pairs but those of adjacent indexes. */
+    private static List<RoomId> createChainRooms(Simulation chain) {
         chain.getServers().forEach(server -> server.setSite("site" + server.getIndex()));
         chain.startServers();
         List<RoomId> roomIds = Stream.generate(() -> chain.createRoom(chain.getServers()))
@@ -61,18 +90,7 @@ class HolderCountTest {
                 .toList();
         chain.getNetwork().cutGroups(chain.selectServers(0), chain.selectServers(2, 3));
         chain.getNetwork().cutGroups(chain.selectServers(1), chain.selectServers(3));
-
-        for (RoomId roomId : roomIds) {
-            EventId eventId = chain.awaitResult(chain.getUser(2).sendMessage(roomId));
-            chain.runFor(70_000);
-
-            assertThat(chain.getServers()).allMatch(server -> server.hasEvent(roomId, eventId));
-            for (int index = 0; index < 4; index++) {
-                assertThat(countHolders(chain, index, roomId, eventId))
-                        .as("server %d in room %d", index, roomIds.indexOf(roomId))
-                        .isEqualTo(4);
-            }
-        }
+        return roomIds;
     }
 
     private static int countHolders(Simulation simulation, RoomId roomId, EventId eventId) {
