@@ -43,7 +43,9 @@ public final class AuthRules {
             case CREATE, UNFEDERATED_CREATE, RANKED_CREATE, UNFEDERATED_RANKED_CREATE, INITIAL_JOIN -> null;
             case MEMBER -> findMemberViolation(change, levels, joinRule, senderMembership, targetMembership);
             case USER_SEAL, SERVER_SEAL ->
-                senderMembership == Membership.JOIN ? findBanViolation(change, levels) : NOT_JOINED;
+                senderMembership == Membership.JOIN
+                        ? findBanViolation(change, levels, levels.getUserLevel(change.sender()))
+                        : NOT_JOINED;
             case POWER_LEVELS, JOIN_RULES, OTHER ->
                 senderMembership == Membership.JOIN ? findSettingViolation(change, levels) : NOT_JOINED;
         };
@@ -80,11 +82,17 @@ public final class AuthRules {
         if (sender != Membership.JOIN) {
             return NOT_JOINED;
         }
-        return switch (requested) {
-            case INVITE -> findInviteViolation(change, levels, target);
-            case LEAVE -> findKickViolation(change, levels, target);
-            default -> findBanViolation(change, levels);
-        };
+        return requested == Membership.INVITE
+                ? findInviteViolation(change, levels, target)
+                : findTargetViolation(change, levels, levels.getUserLevel(change.sender()), target);
+    }
+
+    /** Checks a ban, a seal or another user's leave by a joined sender who has {@code senderLevel}. */
+    public static @Nullable String findTargetViolation(
+            StateChange change, PowerLevels levels, long senderLevel, Membership target) {
+        return change.membership() == Membership.LEAVE
+                ? findKickViolation(change, levels, senderLevel, target)
+                : findBanViolation(change, levels, senderLevel);
     }
 
     private static @Nullable String findJoinViolation(JoinRule joinRule, Membership sender) {
@@ -112,8 +120,8 @@ public final class AuthRules {
                 : null;
     }
 
-    private static @Nullable String findKickViolation(StateChange change, PowerLevels levels, Membership target) {
-        long senderLevel = levels.getUserLevel(change.sender());
+    private static @Nullable String findKickViolation(
+            StateChange change, PowerLevels levels, long senderLevel, Membership target) {
         if (target == Membership.BAN && senderLevel < levels.getBanLevel()) {
             return BELOW_BAN_LEVEL;
         }
@@ -123,8 +131,7 @@ public final class AuthRules {
         return senderLevel > levels.getUserLevel(change.target()) ? null : NOT_ABOVE_TARGET;
     }
 
-    private static @Nullable String findBanViolation(StateChange change, PowerLevels levels) {
-        long senderLevel = levels.getUserLevel(change.sender());
+    private static @Nullable String findBanViolation(StateChange change, PowerLevels levels, long senderLevel) {
         if (senderLevel < levels.getBanLevel()) {
             return BELOW_BAN_LEVEL;
         }

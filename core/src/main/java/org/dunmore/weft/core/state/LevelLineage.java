@@ -19,16 +19,16 @@ final class LevelLineage {
     /** Newest first. */
     private final List<StateEvent> events = new ArrayList<>();
 
-    /** By element of {@link #events}: the first active event from it on. Ends with the oldest active event. */
-    private final List<StateEvent> activeEvents = new ArrayList<>();
+    /** By element of {@link #events}: the first admitted event from it on. Ends with the oldest admitted event. */
+    private final List<StateEvent> admittedEvents = new ArrayList<>();
 
-    /** @param active the slots of the events whose restrictions apply */
+    /** @param admitted the slots of the effective events and of the round's batch */
     LevelLineage(
             AuthGraph graph,
             ReplayRegion region,
             CausalOrder causalOrder,
             Verdicts verdicts,
-            BitSet active,
+            BitSet admitted,
             int winner,
             WorkCounter work) {
         this.graph = graph;
@@ -36,8 +36,8 @@ final class LevelLineage {
         this.work = work;
         for (int index = winner; region.findSlot(index) != NONE; ) {
             events.add(graph.getEvent(index));
-            while (active.get(region.findSlot(index)) && activeEvents.size() < events.size()) {
-                activeEvents.add(events.getLast());
+            while (admitted.get(region.findSlot(index)) && admittedEvents.size() < events.size()) {
+                admittedEvents.add(events.getLast());
             }
             index = verdicts.skipCanceledEvents(
                     AuthGraph.getIndex(events.getLast().getReplacedEvent()));
@@ -48,7 +48,7 @@ final class LevelLineage {
     @Nullable
     WinningLevels findWinningLevels(StateEvent event) {
         int low = 0;
-        int high = activeEvents.size();
+        int high = admittedEvents.size();
         while (low < high) {
             // The newest event first: it decides for most events, and its past stays cached.
             int middle = low == 0 ? 0 : (low + high) >>> 1;
@@ -58,52 +58,59 @@ final class LevelLineage {
                 high = middle;
             }
         }
-        if (low == activeEvents.size()) {
+        if (low == admittedEvents.size()) {
             return null;
         }
-        StateEvent active = activeEvents.get(low);
+        StateEvent admitted = admittedEvents.get(low);
         StateEvent own = graph.findEvent(graph.getAuthIndex(event.index, POWER_LEVELS_ROLE));
-        return active.getSender().equals(event.getSender()) || (own != null && own.hasInLineage(active))
+        return admitted.getSender().equals(event.getSender()) || (own != null && own.hasInLineage(admitted))
                 ? null
-                : new WinningLevels(event, own, active, events.get(low));
+                : new WinningLevels(event, own, admitted, events.get(low));
     }
 
     /** The power levels <i>A</i>, <i>V</i> and <i>S</i> of docs/resolution.md for one event. */
     final class WinningLevels {
         private final StateEvent event;
-        private final PowerLevels activeLevels;
+        private final PowerLevels admittedLevels;
         private final PowerLevels newestLevels;
         private final PowerLevels sharedLevels;
         private final boolean hasLostLevels;
 
-        private WinningLevels(StateEvent event, @Nullable StateEvent own, StateEvent active, StateEvent newest) {
+        private WinningLevels(StateEvent event, @Nullable StateEvent own, StateEvent admitted, StateEvent newest) {
             this.event = event;
-            activeLevels = active.change.powerLevels();
+            admittedLevels = admitted.change.powerLevels();
             newestLevels = newest.change.powerLevels();
-            int sharedLength = EventOrder.countSharedLineage(active, own);
-            sharedLevels = graph.getPowerLevels(sharedLength == 0 ? NONE : active.findInLineage(sharedLength).index);
+            int sharedLength = EventOrder.countSharedLineage(admitted, own);
+            sharedLevels = graph.getPowerLevels(sharedLength == 0 ? NONE : admitted.findInLineage(sharedLength).index);
             hasLostLevels = sharedLength != StateEvent.getLineageLength(own);
         }
 
         long getSenderLevel() {
             return Math.max(
-                    activeLevels.getUserLevel(event.change.sender()), newestLevels.getUserLevel(event.change.sender()));
+                    admittedLevels.getUserLevel(event.change.sender()),
+                    newestLevels.getUserLevel(event.change.sender()));
         }
 
         /** Returns whether the winning branch itself lowered the sender, or promoted the target, so that no witness is needed. */
         boolean restrictsEvent(long rank) {
-            long level = getSenderLevel();
-            return level < sharedLevels.getUserLevel(event.change.sender())
-                    || (Restrictions.hasTarget(event)
-                            && (promotesTarget(rank) || (level < Long.MAX_VALUE && promotesTarget(level + 1))));
+            return (getSenderLevel() < sharedLevels.getUserLevel(event.change.sender()) && !hasOnlyLostEntry())
+                    || (Restrictions.hasTarget(event) && promotesTarget(rank));
         }
 
         boolean forbidsEvent() {
-            return isForbiddenBy(activeLevels) && isForbiddenBy(newestLevels);
+            return isForbiddenBy(admittedLevels) && isForbiddenBy(newestLevels);
+        }
+
+        /** A lower {@code users_default} does not cover a sender who has an entry. */
+        private boolean hasOnlyLostEntry() {
+            String sender = event.getSender();
+            return event.getLevelsBefore().listsUser(sender)
+                    && !sharedLevels.listsUser(sender)
+                    && !admittedLevels.listsUser(sender);
         }
 
         private boolean promotesTarget(long level) {
-            return !exceedsTarget(level, activeLevels) && exceedsTarget(level, sharedLevels);
+            return !exceedsTarget(level, admittedLevels) && exceedsTarget(level, sharedLevels);
         }
 
         private boolean isForbiddenBy(PowerLevels levels) {

@@ -35,7 +35,7 @@ final class LevelWitnesses {
             ReplayRegion region,
             CausalOrder causalOrder,
             Verdicts verdicts,
-            BitSet active,
+            BitSet candidates,
             StateEvent winner,
             long roundRank,
             WorkCounter work) {
@@ -46,7 +46,8 @@ final class LevelWitnesses {
         this.winner = winner;
         this.roundRank = roundRank;
         this.work = work;
-        witnessIndexes = verdicts.selectLiveEvents(active, roundRank).stream()
+        witnessIndexes = candidates.stream()
+                .filter(slot -> verdicts.getRank(slot) >= roundRank)
                 .map(region::getIndex)
                 .filter(index -> getLevelsIndex(index) != NONE && !isLost(getLevelsIndex(index)))
                 .toArray();

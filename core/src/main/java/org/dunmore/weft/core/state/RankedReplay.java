@@ -76,17 +76,17 @@ final class RankedReplay {
 
     private Verdicts replayRound(Verdicts before, BitSet pending, long roundRank, long minRank) {
         BitSet batch = before.selectLiveEvents(pending, minRank);
-        Verdicts trial = new Sweep(before, batch, roundRank).sweepRegion();
+        Verdicts trial = new Sweep(before, batch, batch, roundRank).sweepRegion();
         BitSet survivors = trial.selectLiveEvents(batch, minRank);
         makeEffective(survivors);
         if (survivors.equals(batch)) {
             return trial;
         }
-        Verdicts verdicts = new Sweep(before, survivors, roundRank).sweepRegion();
+        Verdicts verdicts = new Sweep(before, batch, survivors, roundRank).sweepRegion();
         BitSet rest = verdicts.selectLiveEvents(batch, minRank);
         rest.andNot(survivors);
         makeEffective(rest);
-        return rest.isEmpty() ? verdicts : new Sweep(verdicts, rest, roundRank).sweepRegion();
+        return rest.isEmpty() ? verdicts : new Sweep(verdicts, batch, rest, roundRank).sweepRegion();
     }
 
     private void makeEffective(BitSet slots) {
@@ -98,6 +98,10 @@ final class RankedReplay {
     private final class Sweep {
         private final Verdicts verdicts;
         private final BitSet active;
+
+        /** The effective events and the round's batch. Only the trial sweep has the whole batch active. */
+        private final BitSet admitted;
+
         private final long roundRank;
         private LiveAncestors liveAncestors;
 
@@ -109,10 +113,12 @@ final class RankedReplay {
         /** By slot of a member event: the highest promotion of its user that follows it. Null until it is needed. */
         private long @Nullable [] promotedLevels;
 
-        Sweep(Verdicts before, BitSet batch, long roundRank) {
+        Sweep(Verdicts before, BitSet batch, BitSet activated, long roundRank) {
             verdicts = new Verdicts(before);
             active = (BitSet) effective.clone();
-            active.or(batch);
+            active.or(activated);
+            admitted = (BitSet) effective.clone();
+            admitted.or(batch);
             this.roundRank = roundRank;
             liveAncestors = new LiveAncestors(graph, region, causalOrder, verdicts, work);
         }
@@ -122,7 +128,7 @@ final class RankedReplay {
                     .forEach(slot -> verdicts.lowerRank(slot, Restrictions.computeNeed(region.getEvent(slot))));
             findConflicts(_ -> true, this::visitUses).forEach(verdicts.canceled::set);
             int loweringCount = verdicts.loweringCount;
-            if (hasActiveEvent(StateKeyTable.POWER_LEVELS_INDEX)) {
+            if (hasEventWithKey(admitted, StateKeyTable.POWER_LEVELS_INDEX)) {
                 applyWinningLevels();
             }
             authorizeEvents();
@@ -139,7 +145,7 @@ final class RankedReplay {
         }
 
         private void authorizeEvents() {
-            boolean hasJoinRules = hasActiveEvent(StateKeyTable.JOIN_RULES_INDEX);
+            boolean hasJoinRules = hasEventWithKey(active, StateKeyTable.JOIN_RULES_INDEX);
             if (hasJoinRules || !verdicts.canceled.isEmpty()) {
                 int winner =
                         hasJoinRules ? winnerSelector.selectWinner(StateKeyTable.JOIN_RULES_INDEX, verdicts) : NONE;
@@ -153,8 +159,8 @@ final class RankedReplay {
             }
         }
 
-        private boolean hasActiveEvent(int keyIndex) {
-            return active.stream().anyMatch(slot -> graph.getKeyIndex(region.getIndex(slot)) == keyIndex);
+        private boolean hasEventWithKey(BitSet slots, int keyIndex) {
+            return slots.stream().anyMatch(slot -> graph.getKeyIndex(region.getIndex(slot)) == keyIndex);
         }
 
         /** Ends the rights that no change revokes, such as those from power levels that lost their key. */
@@ -163,9 +169,12 @@ final class RankedReplay {
             if (region.findSlot(winner) == NONE) {
                 return;
             }
-            LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, active, winner, work);
+            LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, admitted, winner, work);
+            // An event under lost levels may itself have canceled an active witness in this sweep.
+            BitSet witnessCandidates = verdicts.selectLiveEvents(admitted, roundRank);
+            witnessCandidates.or(active);
             LevelWitnesses witnesses = new LevelWitnesses(
-                    graph, region, causalOrder, verdicts, active, graph.getEvent(winner), roundRank, work);
+                    graph, region, causalOrder, verdicts, witnessCandidates, graph.getEvent(winner), roundRank, work);
             for (int slot = 0; slot < region.size(); slot++) {
                 if (verdicts.canceled.get(slot) || verdicts.getRank(slot) > roundRank) {
                     continue;

@@ -95,6 +95,13 @@ public final class RoomState {
                 == null;
     }
 
+    /** Like {@link #permitsIfJoined}, for a ban, a kick or a seal whose sender has {@code senderLevel}. */
+    public boolean permitsAtLevel(StateEvent event, long senderLevel) {
+        return AuthRules.findTargetViolation(
+                        event.change, getPowerLevels(), senderLevel, getMembership(event.change.target()))
+                == null;
+    }
+
     /** Visits every event, in the order in which this server first saw their keys. */
     public void forEach(Consumer<StateEvent> visitor) {
         forEachDifference(EMPTY, (_, event) -> visitor.accept(requireNonNull(event)));

@@ -101,7 +101,7 @@ final class LocalRevocation {
                         findLaterGrant(
                                 state.get(EventTypes.POWER_LEVELS, ""),
                                 before -> kind.hasLevel(before, revocation, target, value),
-                                this::lacksUnrevokedPromotion),
+                                before -> lacksUnrevokedPromotion(before, target, value)),
                         findLaterGrant(
                                 state.get(EventTypes.MEMBER, sender),
                                 before -> before.getMembership(sender) == Membership.JOIN,
@@ -129,10 +129,11 @@ final class LocalRevocation {
                 : current.skipInLineage(event -> isLater.test(event) && hasRight.test(getStateBefore(event)));
     }
 
-    /** Returns whether the sender's level in {@code state} is lower only because a promotion lost its key. */
-    private boolean lacksUnrevokedPromotion(RoomState state) {
+    /** Returns whether {@code state} denies the sender {@code value} only because a promotion lost its key. */
+    private boolean lacksUnrevokedPromotion(RoomState state, String target, long value) {
         long level = getStateBefore(revocation).getPowerLevels().getUserLevel(revocation.getSender());
         return state.getPowerLevels().getUserLevel(revocation.getSender()) < level
+                && kind.permitsAtLevel(state, revocation, level, target, value)
                 && !view.getRevocations()
                         .getPromotions()
                         .hasRevokedPromotion(room.getEvent(revocation.getPosition()), level, (_, _) -> true);

@@ -137,8 +137,12 @@ enum RevocationKind {
 
         @Override
         boolean hasLevel(RoomState state, StateEvent event, String target, long value) {
+            return permitsAtLevel(state, event, state.getPowerLevels().getUserLevel(event.getSender()), target, value);
+        }
+
+        @Override
+        boolean permitsAtLevel(RoomState state, StateEvent revocation, long senderLevel, String target, long value) {
             PowerLevels levels = state.getPowerLevels();
-            long senderLevel = levels.getUserLevel(event.getSender());
             return senderLevel >= Math.max(value, levels.getRequiredLevel(EventTypes.POWER_LEVELS, true))
                     && senderLevel > levels.getUserLevel(target);
         }
@@ -252,6 +256,11 @@ enum RevocationKind {
     /** Returns whether the sender of {@code event} has the power level, in {@code state}, to set {@code value}. */
     boolean hasLevel(RoomState state, StateEvent event, String target, long value) {
         return state.permitsIfJoined(event);
+    }
+
+    /** Like {@link #hasLevel}, if the sender of {@code revocation} had {@code senderLevel} in {@code state}. */
+    boolean permitsAtLevel(RoomState state, StateEvent revocation, long senderLevel, String target, long value) {
+        return state.permitsAtLevel(revocation, senderLevel);
     }
 
     boolean canWriteValue(Room room, StateEvent revocation, long value) {

@@ -74,6 +74,27 @@ class LostLevelsTest {
         assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{'users_default':0}", "{'users_default':10,'users':{'@target:home':20}}"})
+    void keepsABanUnderALostPromotionThatNoConcurrentEditRestricts(String edit) {
+        int shared = setLevels(base, CREATOR, "{'users_default':10,'users':{'@target:home':10}}");
+        int lost = setLevels(shared, ADMIN, "{'users_default':10,'users':{'@target:home':10,'@user:east':50}}");
+
+        assertThat(resolveBranches(banUser(lost, USER, TARGET), setLevels(shared, CREATOR, edit))
+                        .getMembership(TARGET))
+                .isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    @ExpectedToFail("a ban by a user below the lost level is no witness, so the fork is decided in an earlier round")
+    void forkUnderALostPromotionCancelsNoBanByALowerUser() {
+        int lost = setLevels(base, ADMIN, "{'users':{'@user:east':100}}");
+        int banned = banUser(room.mergeBranches(lost, setLevels(base, CREATOR, "{}")), MODERATOR, USER);
+
+        assertThat(resolveBranches(banned, banUser(lost, USER, MODERATOR)).getMembership(USER))
+                .isEqualTo(Membership.BAN);
+    }
+
     @Test
     void keepsABanThatALaterEditOfTheWinningLevelsPermits() {
         int lost = setLevels(base, ADMIN, PROMOTION);

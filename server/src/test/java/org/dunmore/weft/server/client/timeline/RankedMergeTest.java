@@ -168,6 +168,34 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
+    void banUnderALostPromotionLapsesIfItsTargetWasPromoted() {
+        setLevel(eastAdmin, member, 50);
+        member.setMembership(room, bystander, "ban");
+        setLevel(creator, bystander, 50);
+        settleServers();
+        assertThat(getMembership(bystander)).isEqualTo(Membership.JOIN);
+        setLevel(creator, member, 100);
+        settleServers();
+
+        assertThat(getMembership(bystander)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
+    @ExpectedToFail("the repair is a witness, because the replay does not read its marker")
+    void repairAfterAPartialHealCancelsNoChangeUnderALostPromotion() {
+        setLevel(northAdmin, member, 50);
+        setLevel(northAdmin, moderator, 0);
+        east.pullFrom(north, room);
+        member.setMembership(room, bystander, "ban");
+        setLevel(creator, bystander, 10);
+        north.pullFrom(west, room);
+        north.advanceSeconds(60);
+        settleServers();
+
+        assertThat(getMembership(bystander)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
     void promotionThatLostItsKeyAuthorizesNoRedaction() {
         EventId reportId = creator.sendText(room, "report");
         exchangeEvents();
