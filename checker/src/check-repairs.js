@@ -201,15 +201,23 @@ function createLookupBefore({ stateGraph: { table } }, event) {
 }
 
 /**
- * Whether `levelsEvent` lacks a promotion that the sender of `revocation` had, although nobody revoked its source.
- * @param {Room} room @param {Revocations} revocations @param {StateEvent} revocation @param {StateEvent | undefined} levelsEvent
+ * Whether the state before `levelsEvent` denies a revocation only for lack of a promotion whose source nobody revoked.
+ * @param {Room} room @param {Revocations} revocations @param {Restriction} restriction @param {StateEvent} levelsEvent
  */
-function lostOnlyItsKey(room, revocations, revocation, levelsEvent) {
+function lostOnlyItsKey(room, revocations, restriction, levelsEvent) {
+  const { revocation } = restriction;
   /** @param {StateEvent | undefined} event */
   const getLevel = (event) => room.stateGraph.rules?.getUserLevel(event?.content, revocation.sender) ?? 0;
   const level = getLevel(revocation.levelsEvent);
+  const levels = levelsEvent.replaced?.content;
+  const content = { ...levels, users: { ...levels?.users, [revocation.sender]: level } };
+  const lookupBeforeRevocation = createLookupBefore(room, revocation);
+  /** @type {Lookup} */
+  const lookup = (type, key) =>
+    type === POWER_LEVELS ? Object.assign(Object.create(levelsEvent), { content }) : lookupBeforeRevocation(type, key);
   return (
-    getLevel(levelsEvent) < level &&
+    getLevel(levelsEvent.replaced) < level &&
+    isRepeatable(room, lookup, restriction) &&
     listPromotionChain(room, revocation.levelsEvent, revocation.sender, level)
       .flatMap((promotion) => revocations.listForStateEvent(promotion))
       .every((other) => revocation.hasAncestor(other))
@@ -238,8 +246,7 @@ function listLapses(room, revocations, lookup, restriction) {
     const hadRights = laterEvents.map(hadRight);
     const oldestEvent = laterEvents.at(-1);
     if (!oldestEvent || hadRights.at(-1)) return [];
-    if (oldestEvent.type === POWER_LEVELS && lostOnlyItsKey(room, revocations, revocation, oldestEvent.replaced))
-      return [];
+    if (oldestEvent.type === POWER_LEVELS && lostOnlyItsKey(room, revocations, restriction, oldestEvent)) return [];
     return laterEvents
       .filter((_, index) => !hadRights[index] && (index === 0 || hadRights[index - 1]))
       .map(

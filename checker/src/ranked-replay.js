@@ -1,4 +1,5 @@
 // The ranked replay of docs/resolution.md, written from that text alone.
+import { getEntry } from "./authorization.js";
 import { appendToList } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";
@@ -53,6 +54,8 @@ export class RankedReplay {
   #ranks = new Map();
   /** @type {Set<StateEvent>} */
   #effective = new Set();
+  /** Of the current round. @type {StateEvent[]} */
+  #batch = [];
   /** By key index. @type {Map<number, StateEvent[]>} */
   #regionByKey = new Map();
 
@@ -99,6 +102,7 @@ export class RankedReplay {
     /** @param {StateEvent} event */
     const isStanding = (event) => this.#isLive(event) && (takesAll || this.#getRank(event) === roundRank);
     const batch = pending.filter(isStanding);
+    this.#batch = batch;
     const [canceled, ranks] = [new Set(this.#canceled), new Map(this.#ranks)];
     this.#runSweep(batch, roundRank);
     const others = batch.filter((event) => !isStanding(event));
@@ -174,37 +178,42 @@ export class RankedReplay {
     const levelList = this.#listWinningLineage(POWER_LEVELS);
     /** @param {StateEvent | undefined} event */
     const isWinning = (event) => event !== undefined && winner?.hasInLineage(event) === true;
-    const witnesses = [...active].filter(
-      (event) => this.#isLive(event) && this.#getRank(event) >= roundRank && isWinning(event.levelsEvent),
+    const admitted = new Set([...active, ...this.#batch.filter((event) => this.#isLive(event))]);
+    const witnesses = [...admitted].filter(
+      (event) => this.#getRank(event) >= roundRank && isWinning(event.levelsEvent),
     );
     for (const event of this.region) {
       if (!this.#isLive(event) || this.#getRank(event) > roundRank) continue;
       const visibleEvents = levelList.filter((other) => !other.hasAncestor(event));
-      const activeEvent = visibleEvents.find((other) => active.has(other));
-      if (!activeEvent || activeEvent.sender === event.sender || event.levelsEvent?.hasInLineage(activeEvent)) continue;
+      const admittedEvent = visibleEvents.find((other) => admitted.has(other));
+      if (!admittedEvent || admittedEvent.sender === event.sender || event.levelsEvent?.hasInLineage(admittedEvent))
+        continue;
       const lostEvents = this.#listLiveLineage(event.levelsEvent).filter((other) => !isWinning(other));
       const source = lostEvents.find((other) => this.#getRank(other) >= roundRank) ?? lostEvents.at(-1);
       const isSpared = source && !witnesses.some((other) => other.hasAncestor(source) && !other.hasAncestor(event));
-      this.#applyLevels(event, activeEvent, visibleEvents[0], isSpared === true);
+      this.#applyLevels(event, admittedEvent, visibleEvents[0], isSpared === true);
     }
   }
 
   /**
    * Steps 2 to 4 of the winning levels.
-   * @param {StateEvent} event @param {StateEvent} activeEvent @param {StateEvent} newestEvent
+   * @param {StateEvent} event @param {StateEvent} admittedEvent @param {StateEvent} newestEvent
    * @param {boolean} isSpared Whether `event` has lost levels without a witness.
    */
-  #applyLevels(event, activeEvent, newestEvent, isSpared) {
+  #applyLevels(event, admittedEvent, newestEvent, isSpared) {
     const { restrictions } = this;
     /** @param {StateEvent | undefined} levelsEvent */
     const getLevel = (levelsEvent) => restrictions.rules.getUserLevel(levelsEvent?.content, event.sender);
-    const level = Math.max(getLevel(activeEvent), getLevel(newestEvent));
-    const sharedEvent = event.levelsEvent?.skipLineage((other) => !activeEvent.hasInLineage(other));
-    /** @param {number} rank */
-    const losesTarget = (rank) =>
-      restrictions.exceedsTarget(event, rank, sharedEvent) && !restrictions.exceedsTarget(event, rank, activeEvent);
+    const level = Math.max(getLevel(admittedEvent), getLevel(newestEvent));
+    const sharedEvent = event.levelsEvent?.skipLineage((other) => !admittedEvent.hasInLineage(other));
+    /** @param {StateEvent | undefined} levelsEvent */
+    const hasEntry = (levelsEvent) => getEntry(levelsEvent?.content.users, event.sender) !== undefined;
+    /** @param {StateEvent | undefined} levelsEvent */
+    const exceedsTarget = (levelsEvent) => restrictions.exceedsTarget(event, this.#getRank(event), levelsEvent);
     const isRevoked =
-      level < getLevel(sharedEvent) || (hasTarget(event) && [this.#getRank(event), level + 1].some(losesTarget));
+      (level < getLevel(sharedEvent) &&
+        (hasEntry(sharedEvent) || hasEntry(admittedEvent) || !hasEntry(event.levelsEvent))) ||
+      (hasTarget(event) && exceedsTarget(sharedEvent) && !exceedsTarget(admittedEvent));
     if (isSpared && !isRevoked) return;
     this.#lowerRank(event, level);
     /** @param {StateEvent} levelsEvent */
@@ -213,7 +222,7 @@ export class RankedReplay {
       (hasTarget(event) &&
         event.levelsEvent !== sharedEvent &&
         ![levelsEvent, sharedEvent].some((other) => restrictions.exceedsTarget(event, getLevel(levelsEvent), other)));
-    if (forbidsEvent(activeEvent) && forbidsEvent(newestEvent)) this.#cancelEvent(event);
+    if (forbidsEvent(admittedEvent) && forbidsEvent(newestEvent)) this.#cancelEvent(event);
   }
 
   /** Steps 5.1 to 5.4. @param {StateEvent} event @param {StateEvent[]} joinRuleList @param {Set<StateEvent>} active @param {number} roundRank */
