@@ -27,6 +27,11 @@ class CheckerAgreementTest {
         assertAgreement(directory, RandomGraphExport::exportModeratedGraph);
     }
 
+    @Test
+    void agreesOnForksThatRevokeAWitness(@TempDir Path directory) throws IOException, InterruptedException {
+        assertAgreement(directory, RandomGraphExport::exportWitnessedSplit);
+    }
+
     private static void assertAgreement(Path directory, IntFunction<ObjectNode> exporter)
             throws IOException, InterruptedException {
         Path graphs = Files.write(

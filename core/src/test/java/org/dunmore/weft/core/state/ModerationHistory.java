@@ -38,7 +38,7 @@ final class ModerationHistory {
     private final Random random;
     private final boolean editsDefaults;
     final List<EventBody> bodies = new ArrayList<>();
-    private final StateGraph graph = new StateGraph(new MemoryStore(), 1);
+    final StateGraph graph = new StateGraph(new MemoryStore(), 1);
 
     /** An accepted state event. {@code past} holds the indexes of its ancestors. */
     static final class Node {
@@ -136,13 +136,9 @@ final class ModerationHistory {
 
     /** Has the creator set the level of {@code userId} after all events. */
     void setLevel(String userId, long level) {
-        setLevel(CREATOR, userId, level);
-    }
-
-    void setLevel(String sender, String userId, long level) {
         ObjectNode content = readLevels(resolveAllEvents());
         content.withObjectProperty("users").put(userId, level);
-        appendIfAuthorized(listAllEvents(), createBody(sender, EventTypes.POWER_LEVELS, "", content.toString()));
+        appendIfAuthorized(listAllEvents(), createBody(CREATOR, EventTypes.POWER_LEVELS, "", content.toString()));
     }
 
     /** Returns whether a restricting event that does not follow {@code node} saw power levels of its lineage lose. */

@@ -1,9 +1,11 @@
 package org.dunmore.weft.core.state;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -51,23 +53,34 @@ public final class RandomGraphExport {
         history.setLevel(ModerationHistory.USERS.getLast(), 25L * (seed % 5));
         ModerationHistory.USERS.stream().skip(1).forEach(userId -> history.appendForks(userId, 6));
         history.setLevel(ModerationHistory.USERS.getLast(), 0);
+        return exportStateGraph(seed, history.graph, history.bodies);
+    }
+
+    static ObjectNode exportWitnessedSplit(int seed) {
+        TestRoom room = WitnessedSplit.createRoom(seed);
+        return exportStateGraph(seed, room.graph, room.bodies);
+    }
+
+    private static ObjectNode exportStateGraph(int seed, StateGraph stateGraph, List<EventBody> bodies) {
         ObjectNode graph = Json.MAPPER.createObjectNode().put("seed", seed);
         ArrayNode events = graph.putArray("events");
-        for (ModerationHistory.Node node : history.nodes) {
+        for (int index = 0; index < bodies.size(); index++) {
+            StateEvent event = stateGraph.getEvent(index);
+            RoomState before = stateGraph.getState(event.getFrontierBefore());
             ObjectNode line = events.addObject()
-                    .put("id", node.event.getId().toString())
+                    .put("id", event.getId().toString())
                     .put("format", Event.CURRENT_FORMAT)
-                    .put("timestamp", node.event.getTimestamp())
-                    .put("sender", node.event.getSender())
-                    .put("type", node.event.getType())
-                    .put("state_key", node.event.getStateKey())
+                    .put("timestamp", event.getTimestamp())
+                    .put("sender", event.getSender())
+                    .put("type", event.getType())
+                    .put("state_key", event.getStateKey())
                     .put("accepted", true)
-                    .set(
-                            "content",
-                            Json.MAPPER.readTree(history.bodies.get(node.index).content()));
-            node.past.stream().forEach(line.putArray("cited")::add);
-            node.before.eventIndexes.toList().intStream().forEach(line.putArray("state_before")::add);
-            node.before.marks.canceled().toList().intStream().forEach(line.putArray("canceled_before")::add);
+                    .set("content", Json.MAPPER.readTree(bodies.get(index).content()));
+            IntStream.range(0, index)
+                    .filter(other -> stateGraph.includesEvent(event.getFrontierBefore(), stateGraph.getEvent(other)))
+                    .forEach(line.putArray("cited")::add);
+            before.eventIndexes.toList().intStream().forEach(line.putArray("state_before")::add);
+            before.marks.canceled().toList().intStream().forEach(line.putArray("canceled_before")::add);
         }
         return graph;
     }

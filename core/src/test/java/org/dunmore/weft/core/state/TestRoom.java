@@ -2,6 +2,8 @@ package org.dunmore.weft.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
@@ -14,6 +16,10 @@ final class TestRoom {
     static final long NOW_MILLIS = 1_800_000_000_000L;
 
     final MemoryStore store = new MemoryStore();
+
+    /** By the index of a state event. */
+    final List<EventBody> bodies = new ArrayList<>();
+
     StateGraph graph = new StateGraph(store, 1);
     int frontier = StateGraph.EMPTY_FRONTIER;
     int format = Event.CURRENT_FORMAT;
@@ -47,6 +53,7 @@ final class TestRoom {
         assertThat(graph.findViolation(frontier, event)).isNull();
         if (body.isState()) {
             frontier = graph.addStateEvent(frontier, event, eventCount);
+            bodies.add(body);
         }
         return frontier;
     }

@@ -40,6 +40,14 @@ final class WitnessedSplit {
         return new WitnessedSplit(seed).changesStateOnFork();
     }
 
+    /** Returns the room of {@code seed}, with a last event that follows the fork and the witness. */
+    static TestRoom createRoom(int seed) {
+        WitnessedSplit split = new WitnessedSplit(seed);
+        split.changesStateOnFork();
+        split.room.setMembership(CREATOR, CREATOR, "join");
+        return split.room;
+    }
+
     private boolean changesStateOnFork() {
         room.setPowerLevels("{'users':{'@east:s':100,'@south:s':100}}");
         room.acceptEvent(generateJoinRule(CREATOR));
