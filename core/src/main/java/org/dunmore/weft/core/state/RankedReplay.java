@@ -82,11 +82,29 @@ final class RankedReplay {
         if (survivors.equals(batch)) {
             return trial;
         }
-        Verdicts verdicts = new Sweep(before, batch, survivors, roundRank).sweepRegion();
-        BitSet rest = verdicts.selectLiveEvents(batch, minRank);
-        rest.andNot(survivors);
-        makeEffective(rest);
-        return rest.isEmpty() ? verdicts : new Sweep(verdicts, batch, rest, roundRank).sweepRegion();
+        Verdicts verdicts = applyEffectiveEvents(before, roundRank);
+        BitSet remainder = selectRemainder(verdicts, batch, minRank);
+        if (remainder.isEmpty()) {
+            return verdicts;
+        }
+        // A fork under lost levels may have canceled its witness in the first trial. It cancels none in this one.
+        trial = new Sweep(verdicts, remainder, new BitSet(), roundRank).sweepRegion();
+        makeEffective(trial.selectLiveEvents(remainder, minRank));
+        verdicts = applyEffectiveEvents(verdicts, roundRank);
+        remainder = selectRemainder(verdicts, batch, minRank);
+        makeEffective(remainder);
+        return remainder.isEmpty() ? verdicts : applyEffectiveEvents(verdicts, roundRank);
+    }
+
+    /** Unlike a trial, this sweep cancels none of the events that it applies, so its verdicts can be kept. */
+    private Verdicts applyEffectiveEvents(Verdicts before, long roundRank) {
+        return new Sweep(before, effective, effective, roundRank).sweepRegion();
+    }
+
+    private BitSet selectRemainder(Verdicts verdicts, BitSet batch, long minRank) {
+        BitSet remainder = verdicts.selectLiveEvents(batch, minRank);
+        remainder.andNot(effective);
+        return remainder;
     }
 
     private void makeEffective(BitSet slots) {
@@ -99,7 +117,7 @@ final class RankedReplay {
         private final Verdicts verdicts;
         private final BitSet active;
 
-        /** The effective events and the round's batch. Only the trial sweep has the whole batch active. */
+        /** The events that count as winning levels and as witnesses. Includes {@link #active}. */
         private final BitSet admitted;
 
         private final long roundRank;
@@ -170,11 +188,9 @@ final class RankedReplay {
                 return;
             }
             LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, admitted, winner, work);
-            // An event under lost levels may itself have canceled an active witness in this sweep.
-            BitSet witnessCandidates = verdicts.selectLiveEvents(admitted, roundRank);
-            witnessCandidates.or(active);
+            // Also canceled events: one under lost levels may itself have canceled its witness in this sweep.
             LevelWitnesses witnesses = new LevelWitnesses(
-                    graph, region, causalOrder, verdicts, witnessCandidates, graph.getEvent(winner), roundRank, work);
+                    graph, region, causalOrder, verdicts, admitted, graph.getEvent(winner), roundRank, work);
             for (int slot = 0; slot < region.size(); slot++) {
                 if (verdicts.canceled.get(slot) || verdicts.getRank(slot) > roundRank) {
                     continue;

@@ -32,6 +32,11 @@ class CheckerAgreementTest {
         assertAgreement(directory, RandomGraphExport::exportWitnessedSplit);
     }
 
+    @Test
+    void agreesOnSplitsThatCancelADeputy(@TempDir Path directory) throws IOException, InterruptedException {
+        assertAgreement(directory, RandomGraphExport::exportDeputySplit);
+    }
+
     private static void assertAgreement(Path directory, IntFunction<ObjectNode> exporter)
             throws IOException, InterruptedException {
         Path graphs = Files.write(

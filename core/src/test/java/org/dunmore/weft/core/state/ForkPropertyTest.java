@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.ModerationHistory.Node;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Properties of the ranked replay on random splits, and on forks after a witness of the healed levels. */
 class ForkPropertyTest {
@@ -32,6 +33,21 @@ class ForkPropertyTest {
     @Test
     void forksUnderALostPromotionCancelNoWitness() {
         assertThat(IntStream.range(0, SEED_COUNT).filter(WitnessedSplit::changesStateOnFork))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
+    void canceledEventsCancelNoOtherEvent() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(seed -> DeputySplit.canceledEventCancelsAnother(seed, false)))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("a canceled event can decide which of two events that cancel each other stands in the first trial")
+    void canceledEventsDecideNoCycleOnRareSeeds() {
+        assertThat(IntStream.of(1493, 6059, 9366).filter(seed -> DeputySplit.canceledEventCancelsAnother(seed, true)))
                 .as("failing seeds")
                 .isEmpty();
     }

@@ -22,6 +22,7 @@ class LostLevelsTest {
     private static final String PEER = "@peer:south";
     private static final String MODERATOR = "@mod:west";
     private static final String USER = "@user:east";
+    private static final String DEPUTY = "@deputy:east";
     private static final String TARGET = "@target:home";
     private static final String TOPIC = "m.room.topic";
     private static final String PROMOTION = "{'users':{'@user:east':50}}";
@@ -161,6 +162,53 @@ class LostLevelsTest {
                 .isEqualTo(Membership.JOIN);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{'users':{'@deputy:east':100,'@mod:west':0}}", "{'users':{'@deputy:east':100},'ban':100}"})
+    void canceledLevelsCancelNoBan(String edit) {
+        int edited = setLevels(appendDeputy(base), DEPUTY, edit);
+        RoomState state = resolveBranches(edited, banUser(banUser(base, PEER, USER), MODERATOR, TARGET));
+
+        assertThat(state.getPowerLevels().getUserLevel(MODERATOR)).isEqualTo(50);
+        assertThat(state.getPowerLevels().getBanLevel()).isEqualTo(50);
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void eventWithACanceledJoinIsNoWitness() {
+        int shared = room.setMembership("@new:west", "@new:west", "join");
+        int lost = setLevels(shared, PEER, "{'users':{'@new:west':50}}");
+        int banned = banUser(banUser(lost, "@new:west", TARGET), PEER, USER);
+        int canceled = banUser(room.mergeBranches(lost, appendDeputy(shared)), DEPUTY, "@unrelated:home");
+        RoomState state = resolveBranches(banned, canceled);
+
+        assertThat(state.getMembership("@unrelated:home")).isNotEqualTo(Membership.BAN);
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
+    }
+
+    /** The demotion stands until the witness applies, and the fork's ban keeps the witness from standing in the first trial. */
+    @Test
+    void levelsThatAWitnessCancelsThroughAnInviteCancelNoBan() {
+        String levels = "{'invite':50,'users':{'@deputy:east':100,'@witness:west':100,'@inviter:west':50%s}}";
+        room.setMembership("@inviter:west", "@inviter:west", "join");
+        setLevels(room.frontier, CREATOR, levels.formatted(""));
+        int shared = room.setJoinRule("invite");
+        int lost = setLevels(shared, ADMIN, levels.formatted(",'@user:east':100"));
+        room.setMembership(USER, DEPUTY, "invite");
+        int joined = room.setMembership(DEPUTY, DEPUTY, "join");
+        int inviterBanned = banUser(lost, USER, "@inviter:west");
+        int winner = setLevels(shared, PEER, levels.formatted(""));
+        int demoted = setLevels(room.mergeBranches(joined, winner), DEPUTY, levels.formatted(",'@mod:west':0"));
+        room.frontier = winner;
+        room.setMembership("@inviter:west", "@witness:west", "invite");
+        int invited = room.setMembership("@witness:west", "@witness:west", "join");
+        int witness = banUser(room.mergeBranches(lost, invited), "@witness:west", "@unrelated:home");
+        RoomState state = resolveBranches(banUser(witness, MODERATOR, TARGET), demoted, inviterBanned);
+
+        assertThat(state.getMembership(DEPUTY)).isEqualTo(Membership.NONE);
+        assertThat(state.getPowerLevels().getUserLevel(MODERATOR)).isEqualTo(50);
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
+    }
+
     @Test
     void keepsABanThatNeedsNoLostLevels() {
         int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
@@ -251,6 +299,14 @@ class LostLevelsTest {
     /** Has an administrator ban an unrelated user after the heal. */
     private int appendWitness(int lost, int winner) {
         return banUser(room.mergeBranches(lost, winner), PEER, "@unrelated:home");
+    }
+
+    /** Closes the room, has {@link #USER} invite {@link #DEPUTY}, and has {@link #ADMIN} promote that user to 100. */
+    private int appendDeputy(int frontier) {
+        room.frontier = frontier;
+        room.acceptEvent(createBody(MODERATOR, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}"));
+        room.setMembership(USER, DEPUTY, "invite");
+        return setLevels(room.setMembership(DEPUTY, DEPUTY, "join"), ADMIN, "{'users':{'@deputy:east':100}}");
     }
 
     /** Writes {@link #LEVELS} with the properties and the entries of {@code edit}. */

@@ -61,6 +61,11 @@ public final class RandomGraphExport {
         return exportStateGraph(seed, room.graph, room.bodies);
     }
 
+    static ObjectNode exportDeputySplit(int seed) {
+        TestRoom room = DeputySplit.createRoom(seed);
+        return exportStateGraph(seed, room.graph, room.bodies);
+    }
+
     private static ObjectNode exportStateGraph(int seed, StateGraph stateGraph, List<EventBody> bodies) {
         ObjectNode graph = Json.MAPPER.createObjectNode().put("seed", seed);
         ArrayNode events = graph.putArray("events");
