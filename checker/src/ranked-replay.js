@@ -54,8 +54,6 @@ export class RankedReplay {
   #ranks = new Map();
   /** @type {Set<StateEvent>} */
   #effective = new Set();
-  /** Of the current round. @type {StateEvent[]} */
-  #batch = [];
   /** By key index. @type {Map<number, StateEvent[]>} */
   #regionByKey = new Map();
 
@@ -102,23 +100,30 @@ export class RankedReplay {
     /** @param {StateEvent} event */
     const isStanding = (event) => this.#isLive(event) && (takesAll || this.#getRank(event) === roundRank);
     const batch = pending.filter(isStanding);
-    this.#batch = batch;
-    const [canceled, ranks] = [new Set(this.#canceled), new Map(this.#ranks)];
-    this.#runSweep(batch, roundRank);
-    const others = batch.filter((event) => !isStanding(event));
-    for (const event of batch.filter(isStanding)) this.#effective.add(event);
-    if (others.length === 0) return;
-    [this.#canceled, this.#ranks] = [canceled, ranks];
-    this.#runSweep([], roundRank);
-    const survivors = others.filter(isStanding);
-    for (const event of survivors) this.#effective.add(event);
-    if (survivors.length > 0) this.#runSweep([], roundRank);
+    const listRemainder = () => batch.filter((event) => isStanding(event) && !this.#effective.has(event));
+    /** Of `candidates`, those that stand after `runTrial` become effective. @param {StateEvent[]} candidates @param {() => void} runTrial */
+    const settleEvents = (candidates, runTrial) => {
+      const [canceled, ranks] = [new Set(this.#canceled), new Map(this.#ranks)];
+      runTrial();
+      const survivors = candidates.filter(isStanding);
+      for (const event of survivors) this.#effective.add(event);
+      if (candidates === batch && survivors.length === batch.length) return;
+      [this.#canceled, this.#ranks] = [canceled, ranks];
+      this.#runSweep(roundRank);
+    };
+    settleEvents(batch, () => this.#runSweep(roundRank, batch));
+    const remainder = listRemainder();
+    if (remainder.length === 0) return;
+    settleEvents(remainder, () => this.#runSweep(roundRank, [], remainder));
+    const lastEvents = listRemainder();
+    for (const event of lastEvents) this.#effective.add(event);
+    if (lastEvents.length > 0) this.#runSweep(roundRank);
   }
 
-  /** @param {StateEvent[]} batch @param {number} roundRank */
-  #runSweep(batch, roundRank) {
+  /** @param {number} roundRank @param {StateEvent[]} alsoActive @param {StateEvent[]} alsoAdmitted */
+  #runSweep(roundRank, alsoActive = [], alsoAdmitted = []) {
     const { restrictions } = this;
-    const active = new Set([...this.#effective, ...batch]);
+    const active = new Set([...this.#effective, ...alsoActive]);
     const listLevels = restrictions.indexLevels([...active].filter((event) => hasEmptyKey(event, POWER_LEVELS)));
     /** @type {Map<string, StateEvent[]>} */
     const removalsByTarget = new Map();
@@ -148,7 +153,7 @@ export class RankedReplay {
       }
     }
 
-    this.#applyWinningLevels(active, roundRank);
+    this.#applyWinningLevels(new Set([...active, ...alsoAdmitted]), roundRank);
     this.#authorizeEvents(active, roundRank);
     const canceledCount = this.#canceled.size;
     for (const event of this.region) if (this.#isLive(event) && isRestricted(event)) this.#cancelEvent(event);
@@ -172,13 +177,12 @@ export class RankedReplay {
     return this.#listLiveLineage(this.#findWinner(keyIndex)).filter((event) => eventsInRegion.has(event));
   }
 
-  /** Step 4 of a sweep. @param {Set<StateEvent>} active @param {number} roundRank */
-  #applyWinningLevels(active, roundRank) {
+  /** Step 4 of a sweep. @param {Set<StateEvent>} admitted @param {number} roundRank */
+  #applyWinningLevels(admitted, roundRank) {
     const winner = this.#findWinner(this.table.getKeyIndex(POWER_LEVELS, ""));
     const levelList = this.#listWinningLineage(POWER_LEVELS);
     /** @param {StateEvent | undefined} event */
     const isWinning = (event) => event !== undefined && winner?.hasInLineage(event) === true;
-    const admitted = new Set([...active, ...this.#batch.filter((event) => this.#isLive(event))]);
     const witnesses = [...admitted].filter(
       (event) => this.#getRank(event) >= roundRank && isWinning(event.levelsEvent),
     );
