@@ -6,7 +6,7 @@ Found by the tester of the witness rule. A banned user of level 0 forked at a lo
 
 **Fix.** Step 4 uses the *admitted* events: the active ones even if the sweep has canceled them, and the live events of the batch. A change of the witnesses alone was not enough: a ban of the inviter of the winning levels' sender still succeeded, on 370 of 8,000 seeds.
 
-**Cost.** The second sweep of a round can apply winning levels that it then cancels. No seed showed a loss from that.
+**Cost.** The second sweep of a round could apply winning levels that it then canceled. No seed showed a loss from that, but [a tester did](bug-canceled-levels-cancel-moderation.md), and the rule has changed since.
 
 **Tests.** `ForkPropertyTest.forksUnderALostPromotionCancelNoWitness` failed on 8,217 of 60,000 seeds. The earlier properties had only the creator as the witness, whose round no fork shares.
 

@@ -185,28 +185,21 @@ class LostLevelsTest {
         assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
     }
 
-    /** The demotion stands until the witness applies, and the fork's ban keeps the witness from standing in the first trial. */
     @Test
     void levelsThatAWitnessCancelsThroughAnInviteCancelNoBan() {
-        String levels = "{'invite':50,'users':{'@deputy:east':100,'@witness:west':100,'@inviter:west':50%s}}";
-        room.setMembership("@inviter:west", "@inviter:west", "join");
-        setLevels(room.frontier, CREATOR, levels.formatted(""));
-        int shared = room.setJoinRule("invite");
-        int lost = setLevels(shared, ADMIN, levels.formatted(",'@user:east':100"));
-        room.setMembership(USER, DEPUTY, "invite");
-        int joined = room.setMembership(DEPUTY, DEPUTY, "join");
-        int inviterBanned = banUser(lost, USER, "@inviter:west");
-        int winner = setLevels(shared, PEER, levels.formatted(""));
-        int demoted = setLevels(room.mergeBranches(joined, winner), DEPUTY, levels.formatted(",'@mod:west':0"));
-        room.frontier = winner;
-        room.setMembership("@inviter:west", "@witness:west", "invite");
-        int invited = room.setMembership("@witness:west", "@witness:west", "join");
-        int witness = banUser(room.mergeBranches(lost, invited), "@witness:west", "@unrelated:home");
-        RoomState state = resolveBranches(banUser(witness, MODERATOR, TARGET), demoted, inviterBanned);
+        RoomState state = resolveDemotionAgainstWitness("@inviter:west");
 
         assertThat(state.getMembership(DEPUTY)).isEqualTo(Membership.NONE);
         assertThat(state.getPowerLevels().getUserLevel(MODERATOR)).isEqualTo(50);
         assertThat(state.getMembership(TARGET)).isEqualTo(Membership.BAN);
+    }
+
+    @Test
+    void keepsLevelsAndAWitnessThatCancelEachOther() {
+        RoomState state = resolveDemotionAgainstWitness(MODERATOR);
+
+        assertThat(state.getPowerLevels().getUserLevel(MODERATOR)).isZero();
+        assertThat(state.getMembership("@unrelated:home")).isEqualTo(Membership.BAN);
     }
 
     @Test
@@ -299,6 +292,28 @@ class LostLevelsTest {
     /** Has an administrator ban an unrelated user after the heal. */
     private int appendWitness(int lost, int winner) {
         return banUser(room.mergeBranches(lost, winner), PEER, "@unrelated:home");
+    }
+
+    /**
+     * {@link #DEPUTY} is invited under lost levels and demotes {@link #MODERATOR}. A ban of {@code inviter} under the same
+     * levels cancels the witness in the first trial, so the demotion and the witness are both in the round's remainder.
+     */
+    private RoomState resolveDemotionAgainstWitness(String inviter) {
+        String levels = "{'invite':50,'users':{'@deputy:east':100,'@witness:west':100,'@inviter:west':50%s}}";
+        room.setMembership("@inviter:west", "@inviter:west", "join");
+        setLevels(room.frontier, CREATOR, levels.formatted(""));
+        int shared = room.setJoinRule("invite");
+        int lost = setLevels(shared, ADMIN, levels.formatted(",'@user:east':100"));
+        room.setMembership(USER, DEPUTY, "invite");
+        int joined = room.setMembership(DEPUTY, DEPUTY, "join");
+        int inviterBanned = banUser(lost, USER, inviter);
+        int winner = setLevels(shared, PEER, levels.formatted(""));
+        int demoted = setLevels(room.mergeBranches(joined, winner), DEPUTY, levels.formatted(",'@mod:west':0"));
+        room.frontier = winner;
+        room.setMembership(inviter, "@witness:west", "invite");
+        int invited = room.setMembership("@witness:west", "@witness:west", "join");
+        int witness = banUser(room.mergeBranches(lost, invited), "@witness:west", "@unrelated:home");
+        return resolveBranches(banUser(witness, MODERATOR, TARGET), demoted, inviterBanned);
     }
 
     /** Closes the room, has {@link #USER} invite {@link #DEPUTY}, and has {@link #ADMIN} promote that user to 100. */
