@@ -6,6 +6,6 @@
 
 **Fix.** A server offers no path for a file above its limit. It remembers the length and passes on no further query, which would displace those of other servers. Metered peers are queried 3 s after the others.
 
-**Cost.** A file above the limit of the only server on its path waits for the heal. Each metered server on a path adds 3 s.
+**Cost.** A file above the limit of the only server on its path waits for the heal. Each metered server on a path added 3 s, which [broke long chains](bug-metered-chain-never-delivers-file.md).
 
 **Tests.** `MediaPathTest.meteredServerForwardsOnlyFilesWithinItsSizeLimit` and `pathAvoidsAMeteredOrLimitedServer`.

@@ -40,6 +40,9 @@ final class PathSearches {
     /** A metered peer is queried this much later than the others, so that a path without it wins. */
     private static final long METERED_DELAY_MILLIS = 3000;
 
+    /** The delays of a path count against {@link #TIMEOUT_MILLIS}. This many first hops have at most 2 of them. */
+    private static final int MAX_DELAYED_HOP_COUNT = 4;
+
     private static final long MAX_METERED_INTERVAL_MILLIS = 600_000;
     private static final int MAX_CACHED_CITATION_COUNT = 1024;
     private static final int OWN_SEARCHES_PER_SECOND = 4;
@@ -204,8 +207,16 @@ final class PathSearches {
             }
         }
 
+        /** A query that a metered server forwards was already delayed by its requester. */
+        private boolean delaysMeteredPeers() {
+            int hopCount = PathQuery.MAX_HOP_LIMIT - hopLimit;
+            return hopCount == 0
+                    || (hopCount < MAX_DELAYED_HOP_COUNT
+                            && !context.node().settings().metered());
+        }
+
         private void queryPeer(Peer peer) {
-            if (peer.isMetered() && context.getNow() - startMillis < METERED_DELAY_MILLIS) {
+            if (peer.isMetered() && delaysMeteredPeers() && context.getNow() - startMillis < METERED_DELAY_MILLIS) {
                 return;
             }
             Connection connection = peer.getConnection();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
@@ -25,6 +27,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -193,6 +196,31 @@ class MediaPathTest {
 
         awaitFile(simulation.getServer(3), id, DOWNLOAD_TIMEOUT_MILLIS);
         assertThat(rangeRequesters).doesNotContain(simulation.getServer(avoidedIndex));
+    }
+
+    /** Only servers with adjacent indexes are connected, and every {@code meteredInterval}th server is metered. */
+    @ParameterizedTest
+    @CsvSource({"8, 1", "16, 2"})
+    void fileCrossesAChainOfMeteredServers(int serverCount, int meteredInterval) {
+        int[] indexes = IntStream.range(0, serverCount).toArray();
+        meteredIndexes = Arrays.stream(indexes)
+                .filter(index -> index % meteredInterval == 0)
+                .boxed()
+                .collect(Collectors.toSet());
+        startServers(1, indexes);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(indexes);
+        fixture.setMembership(0, 0, "leave");
+        simulation.runFor(30_000);
+        List<SimulatedServer> servers = simulation.getServers();
+        for (int index = 2; index < serverCount; index++) {
+            fixture.getNetwork().cutGroups(List.of(servers.get(index)), servers.subList(0, index - 1));
+        }
+        fixture.awaitEvent(serverCount - 1, fixture.sendMessage(1));
+
+        repeatRequests(servers.getLast(), List.of(id), DOWNLOAD_TIMEOUT_MILLIS);
+
+        assertThat(files.get(servers.getLast()).hasFile(id)).isTrue();
     }
 
     @Test
