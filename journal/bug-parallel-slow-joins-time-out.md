@@ -6,7 +6,7 @@
 
 **Fix.** The bytes of other joins' and declines' large packs on the same connection count too, for up to 15 minutes.
 
-**Tried.** Counting every room's packs let a hostile member hold a join with endless packs of a shared room (`HostileJoinSourceTest`). So a join that waits 100 s behind a heal still fails, and can be repeated (`joinWaitsBehindTheHealOfAnotherRoom`, expected to fail).
+**Tried.** Counting every room's packs let a hostile member hold a join with endless packs of a shared room (`HostileJoinSourceTest`). A [later fix](bug-join-times-out-behind-heal.md) counts them unless the source is on probation.
 
 **Test.** `SlowJoinTest.joinWaitsBehindThePacksOfOtherRooms`.
 

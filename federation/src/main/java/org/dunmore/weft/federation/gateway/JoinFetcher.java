@@ -76,12 +76,12 @@ public final class JoinFetcher {
 
     private static final int SLOW_LINK_BYTES_PER_MILLISECOND = 1;
 
-    /** The limit on the time that other joins' packs on the same connection add to the wait for an event. */
+    /** The limit on the time that other rooms' packs on the same connection add to the wait for an event. */
     private static final long MAX_QUEUE_MILLIS = 900_000;
 
     /**
      * A running fetch. The room last grew, to {@code roomLength}, or the fetch began, at {@code lastEventMillis}. The
-     * source had then sent {@code byteCount}, and {@code otherByteCount} in other joins' large packs.
+     * source had then sent {@code byteCount}, and {@code otherByteCount} in other rooms' large packs.
      */
     private record Attempt(
             RoomLink link, int number, int roomLength, long lastEventMillis, long byteCount, long otherByteCount) {
@@ -92,18 +92,21 @@ public final class JoinFetcher {
                     roomLength,
                     now,
                     link.getState().getReceivedByteCount(),
-                    link.getSubscription().getOtherJoinByteCount());
+                    link.getSubscription().getOtherPackByteCount());
         }
 
         long getTransferMillis() {
-            return (link.getState().getReceivedByteCount() - byteCount) / SLOW_LINK_BYTES_PER_MILLISECOND
-                    + getQueueMillis();
+            return (link.getState().getReceivedByteCount() - byteCount) / SLOW_LINK_BYTES_PER_MILLISECOND;
+        }
+
+        boolean hasReceivedBytes() {
+            return getTransferMillis() + getQueueMillis() > 0;
         }
 
         /** A connection carries one large pack at a time. */
         long getQueueMillis() {
             return Math.clamp(
-                    (link.getSubscription().getOtherJoinByteCount() - otherByteCount) / SLOW_LINK_BYTES_PER_MILLISECOND,
+                    (link.getSubscription().getOtherPackByteCount() - otherByteCount) / SLOW_LINK_BYTES_PER_MILLISECOND,
                     0,
                     MAX_QUEUE_MILLIS);
         }
@@ -203,6 +206,9 @@ public final class JoinFetcher {
 
         /** The sum of {@link Attempt#getTransferMillis} over the attempts that timed out, also for the preceding join. */
         private long transferMillis;
+
+        /** The sum of {@link Attempt#getQueueMillis} over each source's attempts that timed out. */
+        private final Map<Peer, Long> queueMillisBySource = new HashMap<>();
 
         private boolean anyUnreachable;
         private boolean anyForbidden;
@@ -482,6 +488,7 @@ public final class JoinFetcher {
                             || eventlessMillis >= getEventTimeoutMillis(attempt))) {
                 requeueSource(attempt, now);
                 transferMillis += attempt.getTransferMillis();
+                queueMillisBySource.merge(attempt.link.getPeer(), attempt.getQueueMillis(), Long::sum);
                 subscription.endJoinFetch(null);
             } else {
                 scheduleCheck(attempt);
@@ -489,7 +496,18 @@ public final class JoinFetcher {
         }
 
         private boolean hasTimedOut(Attempt attempt, long now) {
-            return now - progressMillis >= EVENTLESS_TIMEOUT_MILLIS + transferMillis + attempt.getTransferMillis();
+            long attemptMillis = attempt.getTransferMillis()
+                    + (attempt.link.getPeer().isOnProbation(now) ? 0 : attempt.getQueueMillis());
+            return now - progressMillis >= EVENTLESS_TIMEOUT_MILLIS + getExtensionMillis(now) + attemptMillis;
+        }
+
+        /** Only a whole pack can be checked, so a source loses its queue time when one proves invalid. */
+        private long getExtensionMillis(long now) {
+            return transferMillis
+                    + queueMillisBySource.entrySet().stream()
+                            .filter(entry -> !entry.getKey().isOnProbation(now))
+                            .mapToLong(Map.Entry::getValue)
+                            .sum();
         }
 
         private long getEventTimeoutMillis(Attempt attempt) {
@@ -497,11 +515,15 @@ public final class JoinFetcher {
                 return Math.min(eventTimeoutMillis, MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS);
             }
             // A new attempt at the only candidate would discard the part of the pack that has arrived.
-            boolean keepsSource = candidates.isEmpty()
-                    && !anyForbidden
-                    && attempt.getTransferMillis() > 0
-                    && attempt.lastEventMillis - progressMillis < MAX_EVENT_TIMEOUT_MILLIS;
-            return keepsSource ? MAX_EVENT_TIMEOUT_MILLIS + attempt.getQueueMillis() : eventTimeoutMillis;
+            if (!candidates.isEmpty() || anyForbidden || !attempt.hasReceivedBytes()) {
+                return eventTimeoutMillis;
+            }
+            // Long earlier attempts, also those of the preceding join, count against MAX_QUEUE_MILLIS.
+            long earlierAttemptMillis = attempt.lastEventMillis - progressMillis;
+            return earlierAttemptMillis < MAX_EVENT_TIMEOUT_MILLIS
+                    ? MAX_EVENT_TIMEOUT_MILLIS + attempt.getQueueMillis()
+                    : eventTimeoutMillis
+                            + Math.clamp(MAX_QUEUE_MILLIS - earlierAttemptMillis, 0, attempt.getQueueMillis());
         }
 
         /** Returns the connected named servers that have refused. */
@@ -519,7 +541,7 @@ public final class JoinFetcher {
                         .filter(peer -> !candidates.contains(peer))
                         .forEach(candidates::add);
                 candidates.add(attempt.link.getPeer());
-            } else if (attempt.getTransferMillis() > 0) {
+            } else if (attempt.hasReceivedBytes()) {
                 slowSource = attempt.link.getPeer();
             }
         }
@@ -605,7 +627,8 @@ public final class JoinFetcher {
                 joinsByRoom.remove(roomId);
             } else {
                 joins.element().progressMillis = Math.max(joins.element().progressMillis, progressMillis);
-                joins.element().transferMillis = Math.min(transferMillis, MAX_EVENT_TIMEOUT_MILLIS);
+                joins.element().transferMillis =
+                        Math.min(getExtensionMillis(context.scheduler().getNow()), MAX_EVENT_TIMEOUT_MILLIS);
                 context.scheduler().scheduleAction(0, joins.element()::startJoin);
             }
             if (failure != null) {

@@ -87,8 +87,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     final int id;
     final LinkState link;
 
-    /** The bytes of the connection's large packs for joins that preceded this stream or belong to it. */
-    private long excludedJoinByteCount;
+    /** The bytes of the connection's large packs that preceded this stream or belong to it. */
+    private long excludedPackByteCount;
 
     final Listener listener;
     final Connection connection;
@@ -148,7 +148,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         lastChunkMillis = openedMillis;
         byteRate = new RateMeter(openedMillis);
         judge = new StreamJudge(local, link);
-        excludedJoinByteCount = buffers.getJoinByteCount(connection);
+        excludedPackByteCount = buffers.getPackByteCount(connection);
     }
 
     /** Returns how many bytes the source may send ahead of the import. */
@@ -342,14 +342,14 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return Math.max(expectsMore() ? lastChunkMillis : caughtUpMillis, buffers.getLastBulkMillis(connection));
     }
 
-    void recordJoinBytes(int byteCount) {
-        buffers.addJoinBytes(connection, byteCount);
-        excludedJoinByteCount += byteCount;
+    void recordPackBytes(int byteCount) {
+        buffers.addPackBytes(connection, byteCount);
+        excludedPackByteCount += byteCount;
     }
 
-    /** Returns the bytes of other joins' large packs on the connection since this stream began. */
-    long getOtherJoinByteCount() {
-        return buffers.getJoinByteCount(connection) - excludedJoinByteCount;
+    /** Returns the bytes of other rooms' large packs on the connection since this stream began. */
+    long getOtherPackByteCount() {
+        return buffers.getPackByteCount(connection) - excludedPackByteCount;
     }
 
     void recordDelay(int delayMillis) {

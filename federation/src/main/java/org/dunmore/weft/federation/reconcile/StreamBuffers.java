@@ -28,7 +28,7 @@ final class StreamBuffers {
     private static final class ConnectionState {
         boolean reassembling;
         long lastBulkMillis = Scheduler.DISTANT_PAST;
-        long joinByteCount;
+        long packByteCount;
         long lastCloseMillis = Scheduler.DISTANT_PAST;
         int lateBytes;
         boolean pingedSinceClose;
@@ -68,13 +68,13 @@ final class StreamBuffers {
         getState(connection).lastBulkMillis = scheduler.getNow();
     }
 
-    void addJoinBytes(Connection connection, int byteCount) {
-        getState(connection).joinByteCount += byteCount;
+    void addPackBytes(Connection connection, int byteCount) {
+        getState(connection).packByteCount += byteCount;
     }
 
-    /** Returns the bytes of large packs that the connection has carried for joins. */
-    long getJoinByteCount(Connection connection) {
-        return getState(connection).joinByteCount;
+    /** Returns the bytes of large packs that the connection has carried. */
+    long getPackByteCount(Connection connection) {
+        return getState(connection).packByteCount;
     }
 
     /** Returns when the connection last carried part of a large pack or frame, behind which other rooms may have waited. */

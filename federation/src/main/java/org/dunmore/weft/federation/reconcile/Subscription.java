@@ -158,9 +158,9 @@ public final class Subscription implements InboundStream.Listener {
         return inbound == null ? Scheduler.DISTANT_PAST : inbound.getIdleSinceMillis();
     }
 
-    /** Returns the bytes of other joins' large packs behind which the current stream may have waited. */
-    public long getOtherJoinByteCount() {
-        return inbound == null ? 0 : inbound.getOtherJoinByteCount();
+    /** Returns the bytes of other rooms' large packs behind which the current stream may have waited. */
+    public long getOtherPackByteCount() {
+        return inbound == null ? 0 : inbound.getOtherPackByteCount();
     }
 
     long getDelayEndMillis() {
@@ -205,8 +205,8 @@ public final class Subscription implements InboundStream.Listener {
 
     @Override
     public boolean admitChunk(PackChunk chunk) {
-        if (joinCallback != null && chunk.packLength() > PackChunk.MAX_BYTES) {
-            requireNonNull(inbound).recordJoinBytes(chunk.bytes().length);
+        if (chunk.packLength() > PackChunk.MAX_BYTES) {
+            requireNonNull(inbound).recordPackBytes(chunk.bytes().length);
         }
         if (!peer.isShared() || joinCallback != null || chunk.packLength() <= PackChunk.MAX_BYTES) {
             return true;

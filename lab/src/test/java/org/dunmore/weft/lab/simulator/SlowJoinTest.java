@@ -10,7 +10,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 joins over a slow link through server 1, which cannot divide the packs of the stopped server 0. */
 class SlowJoinTest {
@@ -27,9 +26,8 @@ class SlowJoinTest {
     }
 
     @Test
-    @ExpectedToFail("only the packs of other joins extend a join's timeout")
     void joinWaitsBehindTheHealOfAnotherRoom() {
-        Simulation simulation = startServers(32_000);
+        Simulation simulation = startServers(32_000, 0, 1);
         RoomId healingRoomId = simulation.createRoom(simulation.selectServers(0, 1, 2));
         RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
         simulation.getNetwork().cutGroups(simulation.selectServers(0, 1), simulation.selectServers(2));
@@ -46,19 +44,41 @@ class SlowJoinTest {
         assertThat(join).isCompleted();
     }
 
-    private static Simulation startServers(int bitsPerSecond) {
-        Simulation simulation = new Simulation(1, 3);
+    /** The joins alternate between servers 1 and 3, and the last of them waits 15 minutes. */
+    @Test
+    void joinsWithTwoSourcesWaitBehindEachOther() {
+        Simulation simulation = startServers(32_000, 0, 1, 3);
+        List<RoomId> roomIds = Stream.generate(() -> simulation.createRoom(simulation.selectServers(0, 1, 3)))
+                .limit(6)
+                .toList();
+        for (RoomId roomId : roomIds) {
+            simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 2000, 400));
+        }
+        simulation.runFor(30_000);
+        simulation.getServer(0).kill();
+
+        List<CompletableFuture<EventId>> joins = roomIds.stream()
+                .map(roomId -> simulation.getUser(2).joinRoom(roomId, simulation.getServer(1), simulation.getServer(3)))
+                .toList();
+
+        simulation.runUntil(
+                () -> joins.stream().allMatch(CompletableFuture::isDone), 1_200_000, () -> "a join has no response");
+        assertThat(joins).allSatisfy(join -> assertThat(join).isCompleted());
+    }
+
+    private static Simulation startServers(int bitsPerSecond, int... remoteIndexes) {
+        Simulation simulation = new Simulation(1, remoteIndexes.length + 1);
         simulation.disableEventChecks();
         simulation.getServer(2).setSite("camp");
         simulation
                 .getNetwork()
-                .addLink(simulation.selectServers(0, 1), simulation.selectServers(2), bitsPerSecond, 200, 0);
+                .addLink(simulation.selectServers(remoteIndexes), simulation.selectServers(2), bitsPerSecond, 200, 0);
         simulation.startServers();
         return simulation;
     }
 
     private static void assertJoinsSucceed(int bitsPerSecond, int messageCount, int roomCount) {
-        Simulation simulation = startServers(bitsPerSecond);
+        Simulation simulation = startServers(bitsPerSecond, 0, 1);
         List<RoomId> roomIds = Stream.generate(() -> simulation.createRoom(simulation.selectServers(0)))
                 .limit(roomCount)
                 .toList();
