@@ -1,9 +1,13 @@
-# A notice for a server of an earlier release keeps a connection open
+# A notice for a server of an earlier release kept a connection open
 
-A reviewer's lead, confirmed in the simulator. The connection to a departed server that ignores notices stays open until its upgrade, and is dialed again if it closes.
+A reviewer's lead, confirmed in the simulator. The connection to a departed server that ignores notices stayed open until its upgrade, and was dialed again each time that the peer closed it as idle.
 
-**Cause.** The outbox requests a connection while any delivery is unanswered, also if the peer lacks its feature.
+**Cause.** The outbox requested a connection while any delivery was unanswered, also if the peer lacked its feature.
 
-**Open.** The cost is one idle connection for each such pair of servers. Closing it needs periodic dials to detect the upgrade, which would delay the erasure. No fix was tried.
+**Fix.** Notices and `ProofListRequest`s name their feature. If the peer's `Hello` lacks it, they request no connection until an hour after the last one. They use any connection that opens earlier.
 
-**Test.** `ProofNoticeTest.noticeForAnEarlierReleaseKeepsNoConnectionOpen` is expected to fail. `settledNoticeKeepsNoConnectionOpen` is its control.
+**Tried first.** Detecting the missing feature at a delivery's repetition. That comes after 300 s, and the peer closes the connection after 120 s.
+
+**Tests.** `ProofNoticeTest.noticeForAnEarlierReleaseKeepsNoConnectionOpen` and `noticeForAnEarlierReleaseCausesOneDialAnHour`.
+
+**Cost.** If neither server connects for another reason, the erasure follows the upgrade by up to an hour.

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.gateway;
 
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ public abstract class Delivery {
         INVITE_UPDATE(32, 2000, 300_000),
         ERASURE_REQUEST(32, 2000, 300_000),
         ERASURE_QUERY(32, 2000, 300_000),
-        PROOF_LIST_REQUEST(32, 2000, 300_000),
-        ERASURE_NOTICE(32, 2000, 300_000);
+        PROOF_LIST_REQUEST(32, 2000, 300_000, Message.ProofListRequest.FEATURE),
+        ERASURE_NOTICE(32, 2000, 300_000, Protocol.PROOF_NOTICES_FEATURE);
 
         /** The limit on deliveries that were sent and are not complete. */
         final int windowSize;
@@ -27,7 +28,15 @@ public abstract class Delivery {
         final long minRetryMillis;
         final long maxRetryMillis;
 
+        /** A recipient without this feature answers only after its upgrade. Null if every release answers. */
+        final @Nullable String feature;
+
         Kind(int windowSize, long minRetryMillis, long maxRetryMillis) {
+            this(windowSize, minRetryMillis, maxRetryMillis, null);
+        }
+
+        Kind(int windowSize, long minRetryMillis, long maxRetryMillis, @Nullable String feature) {
+            this.feature = feature;
             this.windowSize = windowSize;
             this.minRetryMillis = minRetryMillis;
             this.maxRetryMillis = maxRetryMillis;

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
     private static final long DEMAND_INTERVAL_MILLIS = 1000;
 
+    /** How long after a connection the deliveries that await the recipient's upgrade request the next one. */
+    private static final long UPGRADE_CHECK_INTERVAL_MILLIS = 3_600_000;
+
     // A recipient throttles a peer above about 240 requests a second, after a burst of 9,500.
     private static final int MESSAGES_PER_SECOND = 100;
     private static final int BURST_MESSAGE_COUNT = 2000;
@@ -112,6 +115,14 @@ public final class Outbox {
     private static final class Window {
         final SequencedSet<Delivery> waiting = new LinkedHashSet<>();
         int sentCount;
+
+        /** Before this time the deliveries use an open connection, but neither request one nor keep it open. */
+        long upgradeCheckMillis = Scheduler.DISTANT_PAST;
+
+        /** A delivery that is confirmed at once does not keep an idle connection open. */
+        boolean needsConnection(Peer peer, long now) {
+            return now >= upgradeCheckMillis && (sentCount > 0 || (!peer.isConnected() && !waiting.isEmpty()));
+        }
     }
 
     /** The deliveries to one server. */
@@ -184,8 +195,7 @@ public final class Outbox {
                 peers.requestDirectory();
                 return;
             }
-            // A delivery that is confirmed at once does not keep an idle connection open.
-            if (!peer.isConnected() || !transmissions.isEmpty()) {
+            if (windows.values().stream().anyMatch(window -> window.needsConnection(peer, scheduler.getNow()))) {
                 requestConnection(peer);
             }
             if (!Objects.equals(connection, peer.getConnection())) {
@@ -193,9 +203,17 @@ public final class Outbox {
                 requeueTransmissions();
             }
             if (connection != null) {
+                scheduleUpgradeChecks(connection);
                 windows.forEach(this::fillWindow);
             }
             alarm.wakeAfter(DEMAND_INTERVAL_MILLIS);
+        }
+
+        private void scheduleUpgradeChecks(Connection current) {
+            windows.forEach((kind, window) ->
+                    window.upgradeCheckMillis = kind.feature != null && current.lacksFeature(kind.feature)
+                            ? scheduler.getNow() + UPGRADE_CHECK_INTERVAL_MILLIS
+                            : Scheduler.DISTANT_PAST);
         }
 
         private void requestConnection(Peer peer) {

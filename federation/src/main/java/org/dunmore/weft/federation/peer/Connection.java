@@ -83,7 +83,8 @@ public final class Connection {
     /** The bytes of all sent messages but subscriptions. */
     long sentControlBytes;
 
-    Set<String> features = Set.of();
+    @Nullable
+    Set<String> features;
 
     private final Peer peer;
     private final Owner owner;
@@ -183,7 +184,12 @@ public final class Connection {
 
     /** Returns whether the peer has named the optional protocol feature {@code name}. */
     public boolean hasFeature(String name) {
-        return features.contains(name);
+        return features != null && features.contains(name);
+    }
+
+    /** Returns whether the peer's features have arrived, and do not include {@code name}. */
+    public boolean lacksFeature(String name) {
+        return features != null && !features.contains(name);
     }
 
     /** Returns when bytes last arrived that did not complete a frame. */

@@ -282,14 +282,37 @@ class ProofNoticeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "the outbox keeps a connection for each unanswered delivery, and an earlier release answers no notice")
     void noticeForAnEarlierReleaseKeepsNoConnectionOpen() {
         assertThat(isConnectedAfterNotice(true)).isFalse();
     }
 
-    /** Returns whether the author's server is connected to the departed one 20 minutes after the erasure. */
+    /** The dials detect the upgrade. A metered server makes no others in this time. */
+    @Test
+    void noticeForAnEarlierReleaseCausesOneDialAnHour() {
+        eraseInLargeFederation(true);
+        fixture.restartServer(AUTHOR, server -> server.setMetered(true));
+        simulation.runFor(1_200_000);
+        long initialCount = countHandshakesWithDeparted();
+
+        simulation.runFor(7_200_000);
+
+        assertThat(countHandshakesWithDeparted() - initialCount).isEqualTo(2);
+    }
+
+    private long countHandshakesWithDeparted() {
+        return fixture.getNetwork()
+                .countHandshakes(simulation.selectServers(AUTHOR), simulation.selectServers(DEPARTED));
+    }
+
     private boolean isConnectedAfterNotice(boolean isEarlierRelease) {
+        eraseInLargeFederation(isEarlierRelease);
+        String departedName = fixture.getServer(DEPARTED).getName();
+        return fixture.getServer(AUTHOR).getNode().getPeerStatuses().stream()
+                .anyMatch(peer -> peer.name().equals(departedName) && peer.connected());
+    }
+
+    /** Erases a text and waits for 20 minutes. The federation is large enough for idle connections to close. */
+    private void eraseInLargeFederation(boolean isEarlierRelease) {
         simulation = new Simulation(1, 12);
         fixture = Fixture.createFixture(simulation, 3);
         EventId target = sendTarget();
@@ -299,9 +322,6 @@ class ProofNoticeTest {
         }
         redactEvent(target);
         simulation.runFor(1_200_000);
-        String departedName = fixture.getServer(DEPARTED).getName();
-        return fixture.getServer(AUTHOR).getNode().getPeerStatuses().stream()
-                .anyMatch(peer -> peer.name().equals(departedName) && peer.connected());
     }
 
     private void emulateEarlierRelease() {
