@@ -112,11 +112,18 @@ final class ProofSigner {
         if (!maySign(room, target) || target.getErasureProof() != null) {
             return true;
         }
-        // A member receives the redaction, or its own removal. Missing events may include a demotion.
-        if (room.getServers().isJoined(context.getServerName()) || !gate.isComplete(room, judgeNames)) {
+        // A member receives the redaction, or its own removal.
+        if (room.getServers().isJoined(context.getServerName())) {
             return false;
         }
-        if (!topLevelServers.includesServer(room, requesterName)) {
+        boolean isTopLevel = topLevelServers.includesServer(room, requesterName);
+        // The offer of the tips overlaps the wait for missing events, during which the requester's backoff grows.
+        boolean informed = isTopLevel && isRequesterInformed.test(room);
+        // Missing events may include a demotion.
+        if (!gate.isComplete(room, judgeNames)) {
+            return false;
+        }
+        if (!isTopLevel) {
             // This server may be about to confirm a redaction that it holds.
             RoomView view = views.apply(room);
             StoredEvent redaction = view.showContent(target.getPosition(), view.createDependencies())
@@ -126,7 +133,6 @@ final class ProofSigner {
             }
             return redaction == null;
         }
-        boolean informed = isRequesterInformed.test(room);
         if (informed) {
             eraseOwnEvent(room, target);
         }

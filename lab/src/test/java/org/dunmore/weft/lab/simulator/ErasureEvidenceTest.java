@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -52,6 +53,23 @@ class ErasureEvidenceTest {
         healNetwork();
 
         assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    /** The requester's backoff doubles from 2 s, so it asks 62, 126 and 254 s after its first request. */
+    @Test
+    void departedOriginSignsTheFirstRequestAfterItsRecovery() {
+        fixture.awaitEvent(CREATOR, fixture.setMembership(ORIGIN, ORIGIN, "leave"));
+        SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
+        fixture.splitNetwork(RELAY);
+        fixture.restartServer(ORIGIN, server -> server.restoreBackup(snapshot));
+        redactTarget(CREATOR);
+        simulation.runFor(70_000);
+        assertThat(isErased(ORIGIN)).isFalse();
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(70_000);
+
+        assertThat(List.of(CREATOR, ORIGIN)).allMatch(this::isErased);
     }
 
     @Test
@@ -231,6 +249,26 @@ class ErasureEvidenceTest {
         healNetwork();
 
         assertThat(isErased(ORIGIN)).isTrue();
+    }
+
+    /** The relay knows that its bundle was truncated, and the missing part has the demotion. */
+    @Test
+    @ExpectedToFail("a relay's heads do not state that its own transfer is incomplete")
+    void headsOfARelayWithAnIncompleteTransferAreNoEvidence() {
+        IntStream.of(MODERATOR, ORIGIN, RELAY).forEach(fixture::splitNetwork);
+        setModeratorLevels(0);
+        EventId redaction = redactTarget(MODERATOR);
+        fixture.sendMessages(MODERATOR, 5000);
+        importBundle(CREATOR, MODERATOR);
+        List<byte[]> bundle = BundleTransport.exportBundle(fixture, MODERATOR, RELAY, false);
+        bundle.removeIf(chunk -> chunk.length == 0);
+        BundleTransport.importBundle(fixture, RELAY, bundle.subList(0, bundle.size() - 2));
+
+        fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(RELAY));
+        fixture.awaitEvent(ORIGIN, redaction);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(ORIGIN)).isFalse();
     }
 
     @Test
