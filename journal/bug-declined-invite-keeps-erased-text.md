@@ -12,3 +12,6 @@
 
 **Open.** A server that writes no event gets no notice, as after a bundle for an invited user or a fetch that ends without a join. The members have no record of what it holds, and users can invite any number of names
 (`serverThatFetchesTheRoomWithoutAJoinGetsANotice`, expected to fail).
+
+Notices for every erased event of a public room passed that test, whose server is a former member, and were reverted. They tell each former member the IDs of later events for good
+(`ProofNoticeTest.noticesNameNoEventThatFollowsTheRemoval`), and reach no server that never wrote an event. A fix needs a stored record of each fetch on its source, which then sends the notices.

@@ -26,4 +26,8 @@ If the stream counted events that another source had already delivered, or an or
 
 A live pack states no backlog, and a redaction that an earlier release stored has no source. For those, a late bundle is still evidence if no stream has announced more.
 In both cases no peer has told the origin of the demotion ([erasure.md](../docs/erasure.md#missing-events)).
-`IncompleteRoomErasureTest.lateBundleIsNoEvidenceForARedactionFromALivePack` is expected to fail. A fix needs an order between a bundle and a live pack, which neither states.
+`IncompleteRoomErasureTest.lateBundleIsNoEvidenceForARedactionFromALivePack` is expected to fail. Its bundle was written after the live pack, so it does state all that the source held at the delivery. The source learns of the demotion only later.
+
+An origin that took no bundle as evidence for a live pack passed that test. It failed `bundleRoundTripErasesForARedactionFromALivePack`, which has the same pack and bundle without a demotion,
+and `ErasureEvidenceTest.bundleWithoutNewEventsIsEvidenceForAnEarlierRedaction`. It was reverted: one round trip must erase a text ([bundles.md](../docs/bundles.md#contents)),
+and the same bundle would still erase it if the live pack had been lost. So this is [the limit of any split](unavoidable-limits.md#an-origin-erased-before-any-news-of-the-demotion-could-reach-it).

@@ -77,7 +77,8 @@ servers that could demote, one dead server keeps every redacted text on all disk
 So this is a conflict between two promises, and Weft keeps the one of erasure. It does not cover an origin that holds the demotion ([bug-origin-erases-despite-known-demotion.md](bug-origin-erases-despite-known-demotion.md)).
 
 An origin that waited 20 s, and then for every unreachable top-level server, passed `ContestedErasureTest.demotionInAThirdPartitionPreventsErasure` and failed eight other tests of erasure.
-Nor does the argument cover a relay whose own transfer broke off, which could mark its heads as incomplete. That was not built: it helps only the next hop, and one lost server would then delay erasures on other servers for 7 days.
+The same holds for a bundle that was written before the demotion reached its writer ([bug-late-bundle-ends-partial-stream.md](bug-late-bundle-ends-partial-stream.md#still-open)).
+The argument does not cover a relay whose own transfer broke off, which could mark its heads as incomplete ([bug-relay-hides-incomplete-transfer.md](bug-relay-hides-incomplete-transfer.md)).
 
 ## A departed origin signs for a hostile top-level server
 
@@ -87,6 +88,9 @@ the real parents either, since they follow its removal, so it can neither verify
 
 To wait for a second member's word fails where the other members are dead or there is none. The server gains no power by this, since its real redaction
 would erase the same text: what is lost is the record of who asked. `ContestedErasureTest.departedOriginSignsNoRequestWithoutRedaction` is the second run. This does not cover a joined origin, which signs no request.
+
+An origin that queried the other members of its last state, and signed only after a second server's request, passed that test. It kept the texts of honest redactions in `departedOriginWithConcurrentPowerEventSignsByBundles`,
+`FormerMemberErasureTest.departedOriginSignsForTheWriterOfATruncatedBundle` and five seeds of `ErasureChurnTest`, and was reverted.
 
 ## Only withholding members hold a wiped server's room
 

@@ -106,16 +106,10 @@ class IncompleteRoomErasureTest {
 
     /** The link fails before the origin has the source's heads, and the bundle predates the source's demotion. */
     @Test
-    @ExpectedToFail("a live pack states no backlog, so any bundle with the redaction counts as the source's heads")
+    @ExpectedToFail("the origin receives the same bytes as in bundleRoundTripErasesForARedactionFromALivePack")
     void lateBundleIsNoEvidenceForARedactionFromALivePack() {
-        fixture.splitNetwork(CREATOR);
-        fixture.getNetwork()
-                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
-        simulation.runFor(OUTAGE_MILLIS);
+        deliverRedactionBeforeCut();
         EventId demotion = setModeratorLevel(CREATOR, 0);
-        EventId redaction = redactTarget(MODERATOR);
-        fixture.awaitEvent(ORIGIN, redaction);
-        fixture.splitNetwork(ORIGIN);
         List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false);
         fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR));
         fixture.awaitEvent(MODERATOR, demotion);
@@ -127,6 +121,31 @@ class IncompleteRoomErasureTest {
 
         assertThat(isErased(ORIGIN)).as("erased after the bundle").isFalse();
         assertOutcomeAfterHeal(true);
+    }
+
+    @Test
+    void bundleRoundTripErasesForARedactionFromALivePack() {
+        deliverRedactionBeforeCut();
+        simulation.runFor(OUTAGE_MILLIS);
+        assertThat(isErased(ORIGIN)).as("erased before the bundle").isFalse();
+
+        BundleTransport.importBundle(fixture, ORIGIN, BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false));
+        simulation.runFor(OUTAGE_MILLIS);
+        BundleTransport.importBundle(
+                fixture, MODERATOR, BundleTransport.exportBundle(fixture, ORIGIN, MODERATOR, false));
+        simulation.runFor(5000);
+
+        assertThat(List.of(ORIGIN, MODERATOR)).allMatch(this::isErased);
+    }
+
+    /** Isolates each server. The origin then holds the moderator's redaction, but not the heads of its source. */
+    private void deliverRedactionBeforeCut() {
+        fixture.splitNetwork(CREATOR);
+        fixture.getNetwork()
+                .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 1_000_000, 600, 0);
+        simulation.runFor(OUTAGE_MILLIS);
+        fixture.awaitEvent(ORIGIN, redactTarget(MODERATOR));
+        fixture.splitNetwork(ORIGIN);
     }
 
     @Test
