@@ -58,8 +58,15 @@ class ReactivationTest {
     /** Limits {@code mayLackEvents(null)} to a reactivation, because a denied request would wait for the recovery. */
     private volatile boolean isReactivating;
 
+    private volatile boolean isLossSuspected;
+
     ReactivationTest() {
         south.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean isLossSuspected() {
+                return isLossSuspected;
+            }
+
             @Override
             public boolean mayLackEvents(@Nullable RoomId roomId) {
                 return isRecovering && (roomId != null || isReactivating);
@@ -215,22 +222,69 @@ class ReactivationTest {
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
     }
 
-    /** A recovery fetches no room in which the server has only an invite. */
     @Test
-    @ExpectedToFail("the loss cutoff ends with the recovery")
     void lostInviteThatArrivesAfterTheRecoveryIsEnded() {
+        assertLateInviteIsEnded(() -> toggleNurse(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deactivationAfterTheRecoveryEndsALostInvite(boolean restartsBeforeReactivation) {
+        assertLateInviteIsEnded(() -> {
+            isRecovering = false;
+            isLossSuspected = true;
+            deactivateNurse();
+            isLossSuspected = !restartsBeforeReactivation;
+            startServer(south.store);
+            reactivateNurse();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("the store has no record of a loss whose recovery has ended")
+    void deactivationAfterTheRecoveryAndARestartEndsALostInvite() {
+        assertLateInviteIsEnded(() -> {
+            isRecovering = false;
+            startServer(south.store);
+            toggleNurse(2);
+        });
+    }
+
+    /** A recovery fetches no room in which the server has only an invite. */
+    private void assertLateInviteIsEnded(Runnable changeHolder) {
         String roomId = createRoom("private_chat");
         MemoryStore backup = createBackup();
         inviteNurse(roomId);
         restoreBackup(backup);
-        deactivateNurse();
-        reactivateNurse();
+        changeHolder.run();
         isRecovering = false;
         startServer(south.store);
 
         healAndSweep();
 
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void lostInviteThatIsDeliveredAgainIsDeclinedAfterAJoinAttempt() {
+        String roomId = owner.createRoom("{'preset':'private_chat','invite':['%s']}".formatted(NURSE_ID));
+        restoreBackup(createBackup());
+        toggleNurse(2);
+        healAndSweep();
+        Room room = north.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> south.gateway.addInvite(
+                NURSE_ID,
+                room.getId(),
+                room.getCurrentState().get(EventTypes.MEMBER, NURSE_ID).getId(),
+                StrippedState.createMemberBody(owner.id, NURSE_ID, Membership.INVITE)));
+
+        roomIds.add(roomId);
+        exchangeEvents();
+        assertThat(getNurse().joinRoom(roomId).status()).isEqualTo(403);
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+        assertNoAccess(roomId);
     }
 
     @ParameterizedTest
@@ -251,30 +305,42 @@ class ReactivationTest {
     }
 
     @Test
+    @ExpectedToFail("South receives the same as in lostInviteThatArrivesAfterTheRecoveryIsEnded")
     void inviteWithASlowClockIsKeptAfterTheRecovery() {
-        assertInviteWithASlowClockIsKept(true);
+        String roomId = inviteWithASlowClock(true);
+
+        getNurse().joinRoom(roomId).assertOk();
     }
 
     @Test
-    @ExpectedToFail("during a recovery only the timestamp tells a new invite from a lost one")
-    void inviteWithASlowClockIsKeptDuringTheRecovery() {
-        assertInviteWithASlowClockIsKept(false);
-    }
-
-    private void assertInviteWithASlowClockIsKept(boolean hasRecoveryEnded) {
-        String roomId = createRoom("private_chat");
-        south.nowMillis += 600_000;
-        restoreBackup(createBackup());
-        deactivateNurse();
-        reactivateNurse();
-        if (hasRecoveryEnded) {
-            healAndSweep();
-        }
+    void repeatedInviteWithASlowClockIsKept() {
+        String roomId = inviteWithASlowClock(true);
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
 
         inviteNurse(roomId);
         healAndSweep();
 
         getNurse().joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    void inviteWithASlowClockIsKeptWithoutALoss() {
+        String roomId = inviteWithASlowClock(false);
+
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    private String inviteWithASlowClock(boolean isRestored) {
+        String roomId = createRoom("private_chat");
+        south.nowMillis += 600_000;
+        if (isRestored) {
+            restoreBackup(createBackup());
+        }
+        toggleNurse(2);
+        healAndSweep();
+        inviteNurse(roomId);
+        healAndSweep();
+        return roomId;
     }
 
     @Test

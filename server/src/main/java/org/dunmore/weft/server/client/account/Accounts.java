@@ -30,6 +30,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
@@ -314,6 +315,7 @@ public final class Accounts {
     public String deactivateUser(String localpart) {
         String userId = getExistingUserId(localpart);
         storeAccount(createAccount(userId, Deactivations.appendDeactivation(deactivationsByUser.get(userId))), null);
+        recordLossCutoff(userId);
         changedAfterLossUserIds.add(userId);
         deactivatedSinceStartUserIds.add(userId);
         devices.deleteAllDevices(userId, null);
@@ -335,11 +337,7 @@ public final class Accounts {
             }
             if (isDeactivationConfirmed(userId)) {
                 reactivationListener.accept(userId);
-                if (context.gateway().getRecovery().mayLackEvents(null)) {
-                    updateDeactivations(
-                            userId,
-                            known -> known.replaceLossCutoff(context.time().getWallMillis()));
-                }
+                recordLossCutoff(userId);
             }
             Deactivations deactivations = Objects.requireNonNull(deactivationsByUser.get(userId));
             storeAccount(createAccount(userId, deactivations.appendReactivation()), passwordHash);
@@ -391,6 +389,12 @@ public final class Accounts {
         return deactivations != null && deactivations.endsMembership(eventId, body, timestamp);
     }
 
+    /** Returns whether {@code body} is an own member event of {@code userId} that follows the last deactivation. */
+    public boolean listsLastDeactivation(String userId, EventBody body) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && deactivations.isOrderKnown(body) && deactivations.isListedIn(body);
+    }
+
     /** Records that the member events {@code eventIds} stay ended after a reactivation of {@code userId}. */
     public void recordEndedEvents(String userId, Collection<EventId> eventIds) {
         updateDeactivations(userId, known -> known.appendEndedEvents(eventIds));
@@ -405,15 +409,13 @@ public final class Accounts {
         }
     }
 
-    public boolean hasLossCutoff(String userId) {
-        Deactivations deactivations = deactivationsByUser.get(userId);
-        return deactivations != null && deactivations.lossCutoffMillis() != 0;
-    }
-
-    /** Replaces the loss cutoff by {@code endedEventIds}, so that timestamps end no further membership. */
-    public void clearLossCutoff(String userId, Collection<EventId> endedEventIds) {
-        updateDeactivations(
-                userId, known -> known.appendEndedEvents(endedEventIds).replaceLossCutoff(0));
+    /** A lost invite can arrive after the recovery, which fetches no room in which this server has only an invite. */
+    private void recordLossCutoff(String userId) {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        if (recovery.isLossSuspected() || recovery.mayLackEvents(null)) {
+            updateDeactivations(
+                    userId, known -> known.replaceLossCutoff(context.time().getWallMillis()));
+        }
     }
 
     private void updateDeactivations(String userId, UnaryOperator<Deactivations> update) {

@@ -10,8 +10,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -84,9 +85,6 @@ final class DeactivatedMembers {
         }
         for (String userId : userIds) {
             accounts.clampLossCutoff(userId);
-            if (accounts.hasLossCutoff(userId) && hasAllEvents()) {
-                accounts.clearLossCutoff(userId, listMemberEvents(userId, this::isEnded));
-            }
             for (RemoteInvite invite : List.copyOf(context.gateway().getInvites(userId))) {
                 if (!isEnded(userId, invite)) {
                     continue;
@@ -120,28 +118,20 @@ final class DeactivatedMembers {
                         .anyMatch(room -> needsLeave(userId, room) && !mayLackEvents(room.getId()));
     }
 
-    private boolean hasAllEvents() {
-        return !context.gateway().getRecovery().mayLackEvents(null)
-                && context.rooms().getRooms().stream().noneMatch(room -> mayLackEvents(room.getId()));
-    }
-
     private void recordEndedEvents(String userId) {
-        List<EventId> eventIds = listMemberEvents(userId, (_, _) -> true);
+        List<EventId> eventIds = listMemberEvents(userId);
         context.gateway().getInvites(userId).forEach(invite -> eventIds.add(invite.eventId()));
         accounts.recordEndedEvents(userId, eventIds);
     }
 
-    /** Lists every matching invite, because a backup may show any of them as pending, and each room's last matching join. */
-    private List<EventId> listMemberEvents(String userId, BiPredicate<Room, StateEvent> filter) {
+    /** Lists every invite, because a backup may show any of them as pending, and each room's last join. */
+    private List<EventId> listMemberEvents(String userId) {
         List<EventId> eventIds = new ArrayList<>();
         for (Room room : context.rooms().getRooms()) {
             boolean hasJoin = false;
             for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
                     event != null;
                     event = event.getReplacedEvent()) {
-                if (!filter.test(room, event)) {
-                    continue;
-                }
                 boolean isJoin = event.getMembership() == Membership.JOIN;
                 if (isJoin ? !hasJoin : Memberships.isPresent(event.getMembership())) {
                     eventIds.add(event.getId());
@@ -178,18 +168,31 @@ final class DeactivatedMembers {
     }
 
     private boolean isEndedByAccount(Room room, StateEvent member) {
-        return Memberships.isPresent(member.getMembership())
-                && accounts.isMembershipEnded(
-                        member.getStateKey(),
-                        member.getId(),
-                        room.getEvent(member.getPosition()).getBody(),
-                        member.getTimestamp());
+        if (!Memberships.isPresent(member.getMembership())) {
+            return false;
+        }
+        String userId = member.getStateKey();
+        EventBody body = room.getEvent(member.getPosition()).getBody();
+        return accounts.isMembershipEnded(userId, member.getId(), body, member.getTimestamp())
+                && (accounts.isMembershipEnded(userId, member.getId(), body, Long.MAX_VALUE)
+                        || !followsReactivation(room, member));
     }
 
-    /** A delivered invite has no timestamp. */
+    /** Overrides the timestamp, so that a sender with a slow clock can repeat an invite after its decline. */
+    private boolean followsReactivation(Room room, StateEvent member) {
+        return Stream.iterate(member.getReplacedEvent(), Objects::nonNull, StateEvent::getReplacedEvent)
+                .anyMatch(event -> accounts.listsLastDeactivation(
+                        member.getStateKey(), room.getEvent(event.getPosition()).getBody()));
+    }
+
+    /** A delivered invite has no timestamp until a join has fetched its room. */
     private boolean isEnded(String userId, RemoteInvite invite) {
-        return accounts.isMembershipEnded(
-                userId, invite.eventId(), invite.strippedState().getLast(), Long.MAX_VALUE);
+        Room room = context.rooms().findRoom(invite.roomId());
+        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return room != null && member != null && member.getId().equals(invite.eventId())
+                ? isEnded(room, member)
+                : accounts.isMembershipEnded(
+                        userId, invite.eventId(), invite.strippedState().getLast(), Long.MAX_VALUE);
     }
 
     /** A leave would undo the lost events that are concurrent with it: the user's join, redactions and invites. */
