@@ -1,8 +1,9 @@
 # A backup called a file missing that was erased meanwhile
 
-Found by the operator tester. The warning advised copying the file from another backup.
+Found by the operator tester. The warning of the backup, and of its restore, advised copying the file from another backup.
 
 - **Cause.** The checkpoint listed the upload, and the erasure deleted the file before the copy.
-- **Fix.** The warning omits files that existed at the backup's start. The backup still lists the upload, so its restore names the file (`backupListsNoFileThatIsErasedAfterItsCheckpoint`, expected to fail).
-- **Test.** `AdminProxyTest.backupDoesNotReportAFileThatIsErasedAfterItsCheckpoint`.
-- **Cost.** None.
+- **Fix.** The backup copies the uploads before the checkpoint, and the new ones after it. It then deletes the copies of files that were erased before the checkpoint.
+- **Rejected.** Removing the entry from the checkpoint, which would also forget a file that the server moved to `media/damaged` and can fetch again.
+- **Tests.** `AdminProxyTest.backupListsNoFileThatIsErasedAfterItsCheckpoint`, `backupDoesNotReportAFileThatIsErasedAfterItsCheckpoint`, `backupHoldsNoFileThatIsErasedBeforeItsCheckpoint`.
+- **Cost.** A second listing of the uploads. The backup holds a file that is erased after its checkpoint, as it holds the message. A file that is both uploaded and erased while the backup runs can still be named as missing.

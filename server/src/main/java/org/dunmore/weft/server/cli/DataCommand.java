@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
@@ -127,20 +126,23 @@ abstract class DataCommand implements Callable<Integer> {
             if (resolveLinks(target).startsWith(resolveLinks(config.dataDirectory()))) {
                 throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
             }
+            // Reports a stopped server or a wrong token before the copy of the uploads.
+            JsonClient.forAdminApi(config).get("/status");
             Path staging = createStagingDirectory(target);
             try {
                 MediaDirectory media = new MediaDirectory(config.dataDirectory());
-                Set<MediaId> initialIds = Set.copyOf(media.listUploadIds());
-                copyCheckpoint(config, staging);
-                Database.purgeBackup(staging);
+                // An erasure after the checkpoint deletes a file that the checkpoint lists.
                 media.copyUploads(staging);
+                copyCheckpoint(config, staging);
+                media.copyUploads(staging);
+                Database.purgeBackup(staging);
+                try (Database database = Database.openForSalvage(staging)) {
+                    new MediaDirectory(staging).deleteErasedCopies(media, new OverlayStore(database), config.media());
+                }
                 String content = verifyDirectory(staging, config);
                 DataDirectories.renameDirectory(staging, target);
-                // A file that existed at the start and was not copied has been erased since the checkpoint.
-                List<MediaId> missingIds = listMissingUploads(target, config).stream()
-                        .filter(id -> !initialIds.contains(id))
-                        .toList();
-                return "Saved " + content + " in " + target + describeMissingUploads(missingIds);
+                return "Saved " + content + " in " + target
+                        + describeMissingUploads(listMissingUploads(target, config));
             } finally {
                 DataDirectories.deleteDirectory(staging);
             }

@@ -53,10 +53,12 @@ public record MediaDirectory(Path dataDirectory) {
         return dataDirectory.toFile().getUsableSpace() - byteCount >= RESERVED_DISK_BYTES;
     }
 
-    /** Copies and syncs the uploads. The server may be running. */
+    /** Copies and syncs the uploads that the target lacks. The server may be running. */
     public void copyUploads(Path targetDataDirectory) throws IOException {
         Path target = new MediaDirectory(targetDataDirectory).getUploads();
-        List<Path> files = listUploads();
+        List<Path> files = listUploads().stream()
+                .filter(file -> Files.notExists(target.resolve(file.getFileName())))
+                .toList();
         for (Path file : files) {
             DataDirectories.createPrivateDirectory(target);
             try {
@@ -67,6 +69,18 @@ public record MediaDirectory(Path dataDirectory) {
         }
         if (!files.isEmpty()) {
             DurableFiles.syncPath(target);
+        }
+    }
+
+    /** Deletes the copies of the uploads that {@code store} does not list and that {@code source} has deleted. */
+    public void deleteErasedCopies(MediaDirectory source, KeyValueStore store, MediaConfig config) throws IOException {
+        UploadLedger ledger = new UploadLedger(store, config);
+        for (MediaId id : listUploadIds()) {
+            if (ledger.findEntry(id) == null
+                    && Files.notExists(source.getUploads().resolve(id.text()))) {
+                Files.delete(getUploads().resolve(id.text()));
+                DurableFiles.syncPath(getUploads());
+            }
         }
     }
 

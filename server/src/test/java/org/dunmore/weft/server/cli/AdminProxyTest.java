@@ -19,7 +19,6 @@ import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.OverlayStore;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,7 +29,7 @@ class AdminProxyTest extends FederationFixture {
         ObjectNode status = (ObjectNode) federation.createAdminClient("north").get("/status");
         status.remove(List.of("wire_format", "other_wire_formats", "recovery"));
 
-        assertThat(runThroughProxy(() -> status, "doctor")).contains("peers");
+        assertThat(runThroughProxy("/status", () -> status, "doctor")).contains("peers");
     }
 
     @Test
@@ -40,7 +39,6 @@ class AdminProxyTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail("the checkpoint precedes the erasure, so the backup lists the upload")
     void backupListsNoFileThatIsErasedAfterItsCheckpoint() throws Exception {
         createBackupDuringAnErasure();
 
@@ -50,6 +48,23 @@ class AdminProxyTest extends FederationFixture {
             assertThat(new MediaDirectory(backup).listMissingUploads(new OverlayStore(database), config.media()))
                     .isEmpty();
         }
+    }
+
+    @Test
+    void backupHoldsNoFileThatIsErasedBeforeItsCheckpoint() throws Exception {
+        JsonClient admin = federation.createAdminClient("north");
+        Path file = Files.createDirectories(directory.resolve("north/data/media/uploads"))
+                .resolve("A".repeat(43));
+        Files.writeString(file, "secret");
+        Callable<JsonNode> handler = () -> {
+            Files.delete(file);
+            return admin.post("/checkpoints", Map.of());
+        };
+
+        runThroughProxy("/checkpoints", handler, "backup", directory.resolve("first"));
+
+        assertThat(new MediaDirectory(directory.resolve("first")).listUploadIds())
+                .isEmpty();
     }
 
     private String createBackupDuringAnErasure() throws IOException {
@@ -65,14 +80,16 @@ class AdminProxyTest extends FederationFixture {
             return checkpoint;
         };
 
-        return runThroughProxy(handler, "backup", directory.resolve("first"));
+        return runThroughProxy("/checkpoints", handler, "backup", directory.resolve("first"));
     }
 
-    private String runThroughProxy(Callable<JsonNode> handler, Object... arguments) throws IOException {
+    /** Requests for other paths than {@code path} get an empty object. */
+    private String runThroughProxy(String path, Callable<JsonNode> handler, Object... arguments) throws IOException {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.createContext("/", exchange -> {
             try (exchange) {
-                byte[] body = Json.MAPPER.writeValueAsBytes(handler.call());
+                byte[] body = Json.MAPPER.writeValueAsBytes(
+                        exchange.getRequestURI().getPath().endsWith(path) ? handler.call() : Map.of());
                 exchange.sendResponseHeaders(200, body.length);
                 exchange.getResponseBody().write(body);
             } catch (Exception e) {
