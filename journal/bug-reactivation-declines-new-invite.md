@@ -1,9 +1,9 @@
-# A reactivated user's new invite was declined if the inviter's clock was slow
+# A reactivated user's new invite is declined if the inviter's clock is slow
 
-Found by the reviewer of the deactivation fixes, on real servers.
+Found by the reviewer of the deactivation fixes, on real servers. The inviter could not invite the user until its clock had passed the reactivation.
 
-- **Cause.** A reactivation during a recovery ends the invites with an earlier timestamp. That cutoff stayed after the recovery, when no lost invite can return.
-- **Fix.** The first sweep after the recovery records the ended events, and clears the cutoff.
-- **Test.** `ReactivationTest.inviteWithASlowClockIsKeptAfterTheRecovery`.
-- **Open.** During the recovery such an invite is still declined (`inviteWithASlowClockIsKeptDuringTheRecovery`, expected to fail). Keeping it would also give a lost invite to the next holder.
-- **Cost.** One write of the account.
+- **Cause.** A reactivation after a loss ends the invites with an earlier timestamp.
+- **Fix.** An invite that follows the decline is kept whatever its timestamp, so the inviter can repeat it.
+- **Tried.** Clearing the cutoff at the end of the recovery [gave lost invites to the next holder](bug-lost-invite-admits-next-holder.md), and was undone.
+- **Tests.** `ReactivationTest.repeatedInviteWithASlowClockIsKept`, `inviteWithASlowClockIsKeptWithoutALoss`.
+- **Open.** The first invite is still declined (`inviteWithASlowClockIsKeptAfterTheRecovery`, expected to fail). The server receives the same from a lost invite: an event with an earlier timestamp that cites nothing after the backup.

@@ -7,5 +7,5 @@ Found by the reviewer of the deactivation IDs, on real servers. The join returne
 - Test: `ReactivationTest.erasedJoinThatReturnsAfterAReactivationIsEnded`.
 - After a restart, and for a lost invite: a reactivation on a server that may lack events stores its time, and ends the invites and erased joins with an earlier timestamp. Ending all erased joins would remove present holders.
   The stored time is lowered when the clock steps back. Tests: `erasedJoinThatReturnsAfterARestartIsEnded`, `inviteThatWasLostAtTheReactivationIsEnded`, `inviteAfterAReactivationInARecoveryIsKept`.
-- Cost: one write of the account for each returned join, and the account field `loss_cutoff_ts`. After such a reactivation, and until the recovery ends, a new invite is declined if its sender's clock is still before that time.
+- Cost: one write of the account for each returned join, and the account field `loss_cutoff_ts`. After such a reactivation, a first new invite is declined if its sender's clock is still before that time.
   A lost event whose clock was ahead of that time is kept.

@@ -4,6 +4,8 @@ Found by the reviewer of the restore fixes, on real servers. The account was rea
 
 - **Cause.** The restore copied the active account, whose record could not name events that its disk never held.
 - **Fix.** [Such an account cannot log in](bug-restore-over-stale-data-revives-account.md), and the restore tells the operator to repeat the deactivation if the holder has changed.
-- **Test.** `ReactivationTest.inviteOfTheBackupAdmitsNoNextHolderAfterARepeatedDeactivation`.
-- **Open.** A reactivation alone keeps the backup's invites and rooms (`inviteOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation`, expected to fail). The same two stores result if the backup is the later one, and they are the present holder's.
-- **Cost.** The repeated deactivation also ends the next holder's own rooms.
+  The restore also ends the user's pending invites in both stores, because an invite can be repeated. A reactivation hides the delivered ones at once.
+- **Tests.** `ReactivationTest.inviteOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation`, `inviteOfOlderDataAdmitsNoHolderOfTheBackup`, `RestoreAccessTest.deliveredInviteOfTheBackupIsHiddenFromTheNextHolder`.
+- **Open.** A reactivation alone keeps the backup's joined rooms (`roomOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation`, expected to fail). The same two stores result if the backup is the later one,
+  and leaves would then [remove the present holder from all rooms](bug-restore-over-stale-data-revives-account.md).
+- **Cost.** The repeated deactivation also ends the next holder's own rooms. The present holder's pending invites must be sent again.

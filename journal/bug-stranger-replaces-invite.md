@@ -8,6 +8,7 @@
 that no user had asked for. Two hostile servers could repeat that for any number of rooms, with 5,000 events of 64 KiB each, and fill the disk and the queue of joins. With a quota they could use it up and forge as before. It was not kept.
 
 **Rejected without a run.** Listing the first invite passes the test, but lets the stranger's precede the true one.
+Asking each inviting server about the other's invite gives two denials, of which one is a lie. The room's ID names only the create event, whose server may have left or be unreachable.
 
 A fix needs a check of a history that stores nothing.
 

@@ -9,7 +9,8 @@
   if the server has restarted since the registration, and knew a peer or suspected a loss at that start.
 - **Slow clocks.** An account that is registered while the server may lack events names its registration in all its member events, so a returned one without that locks it whatever the clock (`RegistrationTest.accountOfAWipedServerWithASlowClockIsLockedAfterARestart`).
   `weft restore` ends that, because data that the operator created in between has no such field.
-- **Not covered.** A wiped server without seeds that restarts, with a clock that was behind the earlier holder's joins (`accountOfAWipedServerWithoutSeedsAndWithASlowClockIsLockedAfterARestart`, expected to fail).
+  A server without seeds that started as new marks its accounts in the same way within 0.5 s of suspecting a loss (`accountOfAWipedServerWithoutSeedsIsLockedIfAPeerHasShownTheWipe`).
+- **Not covered.** A wiped server without seeds that learns of another server and restarts before any peer has shown it the wipe, with a clock that was behind the earlier holder's joins (`accountOfAWipedServerWithoutSeedsAndWithASlowClockIsLockedAfterARestart`, expected to fail).
   It looks like a federation's first server, all of whose users would need the field. Locking on a timestamp in the future would lock rightful users of a resumed virtual machine.
 - **Clock steps.** A member event that is written while the clock is before the registration names that registration, and locks nothing (`returnOfAJoinThatFollowedABackwardClockStepLocksNothing`).
 - **Tests.** `RegistrationTest.accountOfAWipedServerGetsNoRoomOfAnEarlierHolder`, `lockOutlastsRestartsAndEndsWithAResetOfThePassword` and `returnOfAnAccountsOwnLaterEventsLocksNothing`.

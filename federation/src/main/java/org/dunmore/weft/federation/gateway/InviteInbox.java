@@ -17,11 +17,13 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.Connection;
@@ -88,11 +90,7 @@ public final class InviteInbox {
         if (!invitedUserIds.contains(userId)) {
             return List.of();
         }
-        List<Invite> invites = new ArrayList<>();
-        context.store()
-                .scanPrefix(
-                        Table.INBOUND_INVITES.startKey().writeString(userId).toByteArray(),
-                        (_, value) -> invites.add(decodeInvite(value)));
+        List<Invite> invites = readInvites(context.store(), userId);
         if (invites.isEmpty()) {
             invitedUserIds.remove(userId);
         }
@@ -103,6 +101,19 @@ public final class InviteInbox {
                         invite.roomId(),
                         new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState())));
         return List.copyOf(latestInvites.values());
+    }
+
+    /** Returns the event IDs of the invites of {@code userId} in {@code store}, which is that of a stopped server. */
+    public static List<EventId> listInviteIds(KeyValueStore store, String userId) {
+        return readInvites(store, userId).stream().map(Invite::eventId).toList();
+    }
+
+    private static List<Invite> readInvites(KeyValueStore store, String userId) {
+        List<Invite> invites = new ArrayList<>();
+        store.scanPrefix(
+                Table.INBOUND_INVITES.startKey().writeString(userId).toByteArray(),
+                (_, value) -> invites.add(decodeInvite(value)));
+        return invites;
     }
 
     /** Returns the names of the servers that invited {@code userId}, the latest first. */

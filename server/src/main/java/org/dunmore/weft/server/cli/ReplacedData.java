@@ -86,7 +86,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         addUnlistedUploads();
         recordLostJoins(source);
         if (!continues) {
-            keepCurrentMemberships(source);
+            mergeMemberships(source, unconfirmedUserIds);
             return formatWarning(
                             "the previous data does not continue the backup, so only its deactivations, revocations,"
                                     + " erasure codes and uploads are kept")
@@ -98,12 +98,17 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                         + " that may itself have lost changes");
     }
 
-    private void keepCurrentMemberships(KeyValueStore source) {
+    private void mergeMemberships(KeyValueStore source, List<String> unconfirmedUserIds) {
         try {
             restored.applyWrites(target -> Accounts.keepCurrentMemberships(
                     source, () -> loadRooms(source), target, () -> loadRooms(new OverlayStore(restored))));
+            restored.applyWrites(
+                    target -> Accounts.endInvites(unconfirmedUserIds, source, () -> loadRooms(source), target));
         } catch (RuntimeException e) {
-            LOG.warn("cannot read the rooms in {}; users who were once deactivated may leave them", directory, e);
+            LOG.warn(
+                    "cannot read the rooms in {}; users who were once deactivated may leave them, or keep invites",
+                    directory,
+                    e);
         }
     }
 
@@ -186,7 +191,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                 ? ""
                 : "\nWarning: the backup and the previous data disagree about these users, who cannot log in: "
                         + String.join(", ", userIds)
-                        + ". \"weft user reactivate\" gives such an account the rooms and invites of both."
+                        + ". \"weft user reactivate\" gives such an account the rooms of both, but no pending invite."
                         + " If it has changed its holder, run \"weft user deactivate\" first, which ends them all";
     }
 

@@ -184,6 +184,30 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
+    void deliveredInviteOfTheBackupIsHiddenFromTheNextHolder() throws Exception {
+        String privateRoomId = addSouth()
+                .post("/createRoom", Map.of("preset", "private_chat", "invite", List.of("@alice:north")))
+                .path("room_id")
+                .asString();
+        waitUntil(() -> alice.get("/sync").at("/rooms/invite").has(privateRoomId));
+        createBackup("first");
+        federation.stopServer("south");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(getDataDirectory());
+        federation.startServer("north");
+        federation.createAdminClient("north").post("/users", Map.of("username", "alice", "password", "alice-password"));
+        runOn("north", "user", "deactivate", "alice");
+        setPassword("reactivate", "alice");
+
+        assertThat(restoreBackup("first")).contains("cannot log in: @alice:north");
+        federation.startServer("south");
+        federation.startServer("north");
+        JsonClient nextHolder = logIn("alice", setPassword("reactivate", "alice"));
+
+        assertThat(nextHolder.get("/sync").at("/rooms/invite")).isEmpty();
+    }
+
+    @Test
     void keptLoginKeepsItsLaterFilter() {
         createBackup("first");
         String filterId = alice.post(

@@ -603,9 +603,44 @@ class ReactivationTest {
     }
 
     @Test
-    @ExpectedToFail("diverged data does not show whether the invite is the present holder's")
     void inviteOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation() {
         assertInviteOfTheBackupIsEnded(false);
+    }
+
+    @Test
+    void inviteOfOlderDataAdmitsNoHolderOfTheBackup() {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        toggleNurse(2);
+        inviteNurse(roomId);
+
+        copyDivergedChanges(backup);
+        startServer(backup);
+        reactivateNurse();
+        exchangeEvents();
+
+        assertNoAccess(roomId);
+        healAndSweep();
+        inviteNurse(roomId);
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("the stores are those of restoreOverOlderDataActivatesNoAccountAndEndsNoRoom")
+    void roomOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation() {
+        String roomId = createRoom("private_chat");
+        MemoryStore olderBackup = createBackup();
+        getModerator().changeMembership(roomId, "invite", NURSE_ID).assertOk();
+        getNurse().joinRoom(roomId).assertOk();
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        toggleNurse(2);
+
+        copyDivergedChanges(backup);
+        startServer(backup);
+        reactivateNurse();
+
+        assertNoAccess(roomId);
     }
 
     private void assertInviteOfTheBackupIsEnded(boolean repeatsDeactivation) {
@@ -885,6 +920,7 @@ class ReactivationTest {
             Accounts.markDeactivationsUnconfirmed(backup);
             unconfirmedUserIds.addAll(Accounts.copyDeactivations(south.store, backup, backupRooms));
             Accounts.keepCurrentMemberships(south.store, () -> south.rooms, backup, backupRooms);
+            Accounts.endInvites(unconfirmedUserIds, south.store, () -> south.rooms, backup);
         });
         return unconfirmedUserIds;
     }

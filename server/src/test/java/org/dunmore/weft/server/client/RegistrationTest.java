@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
@@ -20,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrationTest {
+    private static final int LOSS_CHECK_MILLIS = 500;
+
     private final ApiFixture server = new ApiFixture("a.test");
     private final User anonymous = server.getAnonymousUser();
 
@@ -240,13 +244,54 @@ class RegistrationTest {
 
     @Test
     void accountOfAWipedServerWithASlowClockIsLockedAfterARestart() {
-        assertAccountIsLockedDespiteASlowClock(true);
+        assertAccountIsLockedDespiteASlowClock(wiped -> registerBeforeFirstContact(wiped, "doctor"));
     }
 
     @Test
-    @ExpectedToFail("a wiped server without seeds looks like a new one, so only timestamps order a returned join")
+    void accountOfAWipedServerWithoutSeedsIsLockedIfAPeerHasShownTheWipe() {
+        assertAccountIsLockedDespiteASlowClock(wiped -> registerBeforeSuspectedLoss(wiped, "doctor"));
+    }
+
+    @Test
+    @ExpectedToFail("until a peer shows the wipe, a server without seeds looks like a new one")
     void accountOfAWipedServerWithoutSeedsAndWithASlowClockIsLockedAfterARestart() {
-        assertAccountIsLockedDespiteASlowClock(false);
+        assertAccountIsLockedDespiteASlowClock(wiped -> wiped.registerUser("doctor"));
+    }
+
+    @Test
+    void returnedJoinThatFollowsASuspectedLossLocksNothing() {
+        User user = registerBeforeSuspectedLoss(server, "doctor");
+        MemoryStore snapshot = ApiFixture.copyStore(server.store, new MemoryStore());
+        String roomId = user.createRoom("{}");
+        ApiFixture restored = new ApiFixture(server, snapshot);
+
+        restored.pullFrom(server, roomId);
+
+        restored.new User(user.id, user.accessToken)
+                .get("/rooms/" + roomId + "/state")
+                .assertOk();
+    }
+
+    /** Registers on a server that started as new, and then lets it suspect a loss. */
+    private static User registerBeforeSuspectedLoss(ApiFixture fixture, String name) {
+        AtomicBoolean isLossSuspected = new AtomicBoolean();
+        fixture.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean hasStartedAsNew() {
+                return true;
+            }
+
+            @Override
+            public boolean isLossSuspected() {
+                return isLossSuspected.get();
+            }
+        };
+        ApiFixture.runOnLoop(fixture::restartServer);
+        User user = fixture.registerUser(name);
+        ApiFixture.runOnLoop(() -> isLossSuspected.set(true));
+        ApiFixture.awaitScheduledTasks(LOSS_CHECK_MILLIS);
+        fixture.gateway.recovery = new FinishedRecovery();
+        return user;
     }
 
     /** Registers while the server has seeds and has reached none. */
@@ -262,11 +307,11 @@ class RegistrationTest {
         return user;
     }
 
-    private void assertAccountIsLockedDespiteASlowClock(boolean hasSeeds) {
+    private void assertAccountIsLockedDespiteASlowClock(Function<ApiFixture, User> registerStranger) {
         String roomId = server.registerUser("doctor").createRoom("{}");
         ApiFixture wiped = new ApiFixture("a.test");
         wiped.nowMillis -= 86_400_000;
-        User stranger = hasSeeds ? registerBeforeFirstContact(wiped, "doctor") : wiped.registerUser("doctor");
+        User stranger = registerStranger.apply(wiped);
         wiped.restartServer();
 
         wiped.pullFrom(server, roomId);

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -49,13 +51,15 @@ public final class Accounts {
     private static final String OPERATOR_CLIENT_ID = "operator";
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
 
+    private static final int LOSS_CHECK_MILLIS = 500;
+
     /** When a client registered the account. Absent once the operator has chosen the account's holder. */
     private static final String REGISTRATION_MILLIS = "registration_ts";
 
     /** Repeats that time in a member event whose timestamp precedes it, because the clock has stepped back. */
     private static final String REGISTRATION_CONTENT_KEY = "org.dunmore.weft.registration_ts";
 
-    /** Set if the server may have lacked events at the registration. Every own member event then repeats that time. */
+    /** Set if the registration may follow a data loss. Every later own member event then repeats that time. */
     private static final String MARKS_EVENTS = "marks_events";
 
     /** Marks a password that data format 6 or later has set, so one that is newer than that of any format 5 backup. */
@@ -94,6 +98,21 @@ public final class Accounts {
         // The restore of an earlier release kept the logins of the users whom it deactivated.
         listDeactivatedUserIds().forEach(userId -> devices.deleteAllDevices(userId, null));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
+        if (startedAsNew) {
+            markAccountsOnSuspectedLoss();
+        }
+    }
+
+    /** Once a server that started as new suspects a wipe, its accounts must follow the lost events after a restart too. */
+    private void markAccountsOnSuspectedLoss() {
+        if (!context.gateway().getRecovery().isLossSuspected()) {
+            var _ = context.eventLoop()
+                    .schedule(this::markAccountsOnSuspectedLoss, LOSS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+            return;
+        }
+        accounts.list().stream()
+                .filter(account -> account.has(REGISTRATION_MILLIS))
+                .forEach(account -> storeAccount(account.put(MARKS_EVENTS, true), null));
     }
 
     /**
@@ -134,7 +153,33 @@ public final class Accounts {
             targetAccounts.put(createAccount(userId, merged), userId);
             targetDevices.deleteAllDevices(userId, null);
         }
+        endInvites(unconfirmedUserIds, target, targetRooms, target);
         return unconfirmedUserIds;
+    }
+
+    /**
+     * Ends in {@code target}, the store of a stopped server, the invites of {@code userIds} that are pending in {@code source}.
+     * No record shows which holder of such an account they are for.
+     */
+    public static void endInvites(
+            List<String> userIds, KeyValueStore source, Supplier<RoomRegistry> sourceRooms, KeyValueStore target) {
+        if (userIds.isEmpty()) {
+            return;
+        }
+        JsonTable targetAccounts = new JsonTable(target, Table.ACCOUNTS);
+        RoomRegistry rooms = sourceRooms.get();
+        for (String userId : userIds) {
+            List<EventId> eventIds = new ArrayList<>(InviteInbox.listInviteIds(source, userId));
+            for (Room room : rooms.getRooms()) {
+                StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+                if (member != null && member.getMembership() == Membership.INVITE) {
+                    eventIds.add(member.getId());
+                }
+            }
+            ObjectNode account = Objects.requireNonNull(targetAccounts.find(userId));
+            Deactivations known = Objects.requireNonNull(Deactivations.readFrom(account));
+            targetAccounts.put(known.appendEndedEvents(eventIds).writeTo(account), userId);
+        }
     }
 
     /**
@@ -341,6 +386,8 @@ public final class Accounts {
             }
             Deactivations deactivations = Objects.requireNonNull(deactivationsByUser.get(userId));
             storeAccount(createAccount(userId, deactivations.appendReactivation()), passwordHash);
+            // Hides the ended invites whose declines wait for a recovery, before the first login.
+            deactivationListener.run();
         });
     }
 
