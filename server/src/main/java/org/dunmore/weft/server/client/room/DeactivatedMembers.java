@@ -189,7 +189,7 @@ final class DeactivatedMembers {
     private boolean isEnded(String userId, RemoteInvite invite) {
         Room room = context.rooms().findRoom(invite.roomId());
         StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
-        return room != null && member != null && member.getId().equals(invite.eventId())
+        return (room != null && member != null && member.getId().equals(invite.eventId()))
                 ? isEnded(room, member)
                 : accounts.isMembershipEnded(
                         userId, invite.eventId(), invite.strippedState().getLast(), Long.MAX_VALUE);
