@@ -33,7 +33,7 @@ public final class Chains {
     private final List<Origin> origins = new ArrayList<>();
     private final Map<ServerKey, Origin> originsByKey = new HashMap<>();
     private final List<Branch> branches = new ArrayList<>();
-    private final Int2ObjectLinkedOpenHashMap<Branch> tipsByPosition = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<Branch> tipsByPosition = new Int2ObjectLinkedOpenHashMap<>(0);
 
     /** The number of tips by the low bits of their positions. Most parents are no tips, and this saves their look-up. */
     private final int[] tipCounts = new int[TIP_FILTER_MASK + 1];

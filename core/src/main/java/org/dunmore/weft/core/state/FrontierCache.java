@@ -30,8 +30,8 @@ final class FrontierCache<V> {
     /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
     private static final int CHECKPOINT_DISTANCE = 8;
 
-    private final Int2ObjectLinkedOpenHashMap<V> entries = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectLinkedOpenHashMap<V> checkpoints = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<V> entries = new Int2ObjectLinkedOpenHashMap<>(0);
+    private final Int2ObjectLinkedOpenHashMap<V> checkpoints = new Int2ObjectLinkedOpenHashMap<>(0);
     private final AuthGraph graph;
     private final FrontierTable table;
     private final int maxCapacity;

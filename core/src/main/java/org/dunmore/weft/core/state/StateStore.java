@@ -36,7 +36,7 @@ final class StateStore {
     private final StateResolver resolver;
     private final WorkCounter work;
     private final FrontierCache<RoomState> states;
-    private final Int2ObjectLinkedOpenHashMap<byte[]> uncommittedDeltas = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<byte[]> uncommittedDeltas = new Int2ObjectLinkedOpenHashMap<>(0);
 
     /** The frontiers that precede a state event. Those that are not singletons have a delta. */
     private final BitSet followedFrontiers = new BitSet();

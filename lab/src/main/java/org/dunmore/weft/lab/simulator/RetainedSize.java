@@ -48,7 +48,7 @@ public final class RetainedSize {
         return new RetainedSize(LAB_PACKAGE).walkNode(server);
     }
 
-    static long measureObjectBytes(Object root) {
+    public static long measureObjectBytes(Object root) {
         return new RetainedSize(LAB_PACKAGE).walkObject(root);
     }
 

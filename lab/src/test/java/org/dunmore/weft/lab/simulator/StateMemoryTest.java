@@ -19,6 +19,7 @@ import org.dunmore.weft.core.view.ViewRegistry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's valid state events must not fill the heap of the servers that store them. */
 class StateMemoryTest {
@@ -26,6 +27,8 @@ class StateMemoryTest {
     private static final int LEVELS_EVENT_COUNT = 150;
     private static final int TARGET_COUNT = 5000;
     private static final long MAX_BYTES_PER_TARGET = 20;
+    private static final int ROOM_COUNT = 150;
+    private static final long MAX_BYTES_PER_ROOM = 38_000;
 
     /** Holds for a second round of events, once the first has filled the caches. */
     private static final long MAX_GROWTH_BYTES = 2 << 20;
@@ -67,6 +70,32 @@ class StateMemoryTest {
     }
 
     @Test
+    @ExpectedToFail("no room is ever unloaded")
+    void idleRoomsTakeBoundedHeap() {
+        assertThat(measureRoomGrowthBytes()).isLessThan(MAX_GROWTH_BYTES);
+    }
+
+    /** The result includes the growth of the caches that all rooms share. */
+    @Test
+    void smallRoomTakesLittleHeap() {
+        assertThat(measureRoomGrowthBytes() / ROOM_COUNT).isLessThan(MAX_BYTES_PER_ROOM);
+    }
+
+    @Test
+    @ExpectedToFail("each undelivered invite is an object in the outbox")
+    void undeliveredInvitesTakeBoundedHeap() {
+        fixture = createFixture(Simulation::disableEventChecks);
+        assertBoundedGrowth(
+                TARGET_COUNT,
+                500,
+                number -> fixture.getUser(0)
+                        .createBody(
+                                EventTypes.MEMBER,
+                                "@invitee:absent" + number + ".test",
+                                "{\"membership\":\"invite\"}"));
+    }
+
+    @Test
     void manySmallStateEventsTakeBoundedHeap() {
         assertBoundedGrowth(15_000, 500, _ -> fixture.getUser(0).createBody("org.example.note", "", "{}"));
     }
@@ -88,6 +117,20 @@ class StateMemoryTest {
     @Test
     void viewsOfAPeerTakeAFewBytesForEachSealedUser() {
         assertSmallViews(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX, "{\"sealed\":true}");
+    }
+
+    /** Returns the heap that a second round of shared rooms adds to a server. */
+    private long measureRoomGrowthBytes() {
+        fixture = createFixture(Simulation::disableEventChecks);
+        Simulation simulation = fixture.simulation();
+        long[] retainedBytes = new long[2];
+        for (int round = 0; round < retainedBytes.length; round++) {
+            for (int index = 0; index < ROOM_COUNT; index++) {
+                simulation.createRoom(simulation.getServers());
+            }
+            retainedBytes[round] = measureServers()[0];
+        }
+        return retainedBytes[1] - retainedBytes[0];
     }
 
     /** The state events name invented users of the peer. */
