@@ -9,8 +9,8 @@ The restored server cannot tell that from a lost invite, so the retryable 502 st
 
 **Fix.** A restore carries over the earlier entries whose rooms have not returned.
 
-**Open.** A destroyed room that had a remote member is never reported as left if any server is uncompared at the client's first response, because only that response reports such rooms.
+**Open.** That 502, for up to 7 days. Also, a destroyed room that had a remote member is never reported as left if any server is uncompared at the client's first response, because only that response reports such rooms.
 
-**Test.** `LostInviteTest.inviteWaitsForEveryUncomparedServer` and `EndedMembershipTest.destroyedRoomEndsInTheLeaveSectionAfterASecondRestore`. `destroyedSharedRoomEndsInTheLeaveSectionAfterTheRecovery` is expected to fail.
+**Test.** `LostInviteTest.inviteWaitsForEveryUncomparedServer` and `EndedMembershipTest.destroyedRoomEndsInTheLeaveSectionAfterASecondRestore`. `destroyedSharedRoomEndsInTheLeaveSectionAfterTheRecovery` and `LostInviteTest.lostInviteEndsWhileAServerOutsideTheRoomIsDown` are expected to fail.
 
 **Cost.** None.

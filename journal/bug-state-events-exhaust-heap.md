@@ -50,6 +50,7 @@ During those loads, a send to another room on the peer took at most 0.13 s.
 The heap is far smaller, but not constant. [limits.md](../docs/limits.md#not-limited) lists what still grows.
 
 - A provisional seal takes about 40 bytes in `ProvisionalSeals`, and about 150 on a server that may lift it (both estimated). `AutoSealPolicy` visits all of them after each change of the state.
-- Rooms, branches, undelivered invites and removals, one resolution's conflicted events, and the repair of a lost revocation in a key with a long history. None of these was measured.
+- [Rooms, branches, undelivered invites and removals](bug-rooms-exceed-memory.md), and the time of [an initial `/sync`](bug-initial-sync-blocks-event-loop.md).
+- One resolution's conflicted events, and the repair of a lost revocation in a key with a long history. Neither was measured.
 
 A limit that stops fetching a room when the heap is low would cover them all. It was not built: it would split an honest room on a busy server, and valid events are never refused.

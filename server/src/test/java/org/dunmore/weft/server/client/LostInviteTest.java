@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An invite has reached the inbox of its user, but not the copy of the room that the user's server follows. */
 class LostInviteTest {
@@ -75,6 +76,34 @@ class LostInviteTest {
     @ParameterizedTest
     @ValueSource(strings = {"unrelated.test", "peer.test"})
     void inviteWaitsForEveryUncomparedServer(String uncomparedServerName) {
+        connectRecoveringServer(uncomparedServerName);
+
+        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
+
+        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
+    }
+
+    /** Contradicts {@link #inviteWaitsForEveryUncomparedServer} as long as the restored server has the same input in both. */
+    @Test
+    @ExpectedToFail("an uncompared server may hold the invite, so the join gets 502")
+    void lostInviteEndsWhileAServerOutsideTheRoomIsDown() {
+        connectRecoveringServer("unrelated.test");
+
+        invitee.joinRoom(roomId);
+
+        assertThat(invitee.joinRoom(roomId).status()).isIn(200, 403);
+    }
+
+    @Test
+    void declineOfALostInviteIsNotRetried() {
+        connectServer(new ApiFixture(north, backup));
+
+        invitee.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+
+        assertThat(new JsonTable(peer.store, Table.DECLINED_INVITES).list()).isEmpty();
+    }
+
+    private void connectRecoveringServer(String uncomparedServerName) {
         ApiFixture inviterServer = new ApiFixture(north, backup);
         inviterServer.pullFrom(peer, roomId);
         inviterServer.gateway.recovery = new FinishedRecovery() {
@@ -89,19 +118,6 @@ class LostInviteTest {
             }
         };
         connectServer(inviterServer);
-
-        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
-
-        assertThat(invitee.joinRoom(roomId).status()).isEqualTo(502);
-    }
-
-    @Test
-    void declineOfALostInviteIsNotRetried() {
-        connectServer(new ApiFixture(north, backup));
-
-        invitee.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-
-        assertThat(new JsonTable(peer.store, Table.DECLINED_INVITES).list()).isEmpty();
     }
 
     private void connectServer(ApiFixture inviterServer) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
 class CanceledRedactionTest extends TwoServerRoom {
@@ -33,6 +34,23 @@ class CanceledRedactionTest extends TwoServerRoom {
         bob.joinRoom(room);
 
         assertOnlyNewRedactionApplies();
+    }
+
+    @Test
+    @ExpectedToFail("a redaction that lapses does not invalidate the message index")
+    void messageIsUnreadAgainAfterItsRedactionIsCanceled() {
+        EventId messageId = creator.sendText(room, "unread");
+        healServers();
+        TestServer thirdSide = west.forkServer();
+        setLevels(thirdSide.getUser("creator"), 0, 0);
+        bob.redactEvent(room, messageId);
+        healServers();
+        int hiddenCount = new SyncClient(alice, room).getUnreadCount();
+
+        west.pullFrom(thirdSide, room);
+
+        assertThat(alice.readTexts(room)).contains("unread");
+        assertThat(new SyncClient(alice, room).getUnreadCount()).isEqualTo(hiddenCount + 1);
     }
 
     @Test

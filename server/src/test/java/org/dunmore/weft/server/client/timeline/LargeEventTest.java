@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import org.dunmore.weft.core.collection.MemorySwapFile;
+import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -14,6 +16,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Large events must not make one task of the event loop, or one response, grow with their number. */
@@ -33,6 +36,7 @@ class LargeEventTest {
     private final TestUser amal = server.getUser("amal");
     private final RoomId roomId = amal.createRoom();
     private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final PageCache pageCache = new PageCache(new MemorySwapFile(), 64 << 10, 0);
     private int taskReadCount;
     private int maxTaskReadCount;
 
@@ -139,6 +143,28 @@ class LargeEventTest {
         assertThat(events.getLast().at("/content/membership").stringValue()).isEqualTo("invite");
     }
 
+    /** Either state exceeds what one response holds, so both first responses have the same size. */
+    @Test
+    @ExpectedToFail("the first response visits every state key")
+    void workOfAnInitialSyncDoesNotGrowWithTheState() {
+        long startTransferCount = countSyncPageTransfers(0, 1500);
+
+        assertThat(countSyncPageTransfers(1500, 9000)).isLessThan(2 * startTransferCount);
+    }
+
+    /** Adds state keys, and returns the page transfers of an initial sync after a restart. */
+    private long countSyncPageTransfers(int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            amal.setState(roomId, "org.example.note", "key" + index, "{'text':'" + "x".repeat(700) + "'}");
+        }
+        server.restartServer(new CountingStore(server.store));
+        server.getRoom(roomId).getCurrentState();
+        server.runTasks();
+        long startCount = pageCache.getTransferCount();
+        amal.get("/sync").assertOk();
+        return pageCache.getTransferCount() - startCount;
+    }
+
     private EventId sendChild(String relationType, EventId parentId, String content) {
         String relation = "{'m.relates_to':{'rel_type':'%s','event_id':'%s'},".formatted(relationType, parentId);
         return amal.sendEvent(roomId, "org.example.child", null, TestServer.toJson(relation + content.substring(1)));
@@ -188,6 +214,11 @@ class LargeEventTest {
                 maxTaskReadCount = Math.max(maxTaskReadCount, taskReadCount);
             }
             return store.get(key);
+        }
+
+        @Override
+        public PageCache createPageCache() {
+            return pageCache;
         }
 
         @Override
