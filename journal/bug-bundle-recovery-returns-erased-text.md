@@ -5,7 +5,9 @@ It may not read the erasure event, and only a request on a link returned its pro
 
 A bundle for a server that has reported a loss now has the proofs of that server's events in the rooms that it has left, as `ProofList` messages, which earlier releases skip.
 A request in a bundle was rejected: the restored server learns of its leave only from the bundle that ends its recovery. On a link, it now also asks the members of a room without a top-level server.
-The test is `IncompleteRoomErasureTest.departedOriginErasesAgainAfterRecoveryByBundles`. Each later bundle for that server repeats the proofs, at about 97 bytes each.
+The test is `IncompleteRoomErasureTest.departedOriginErasesAgainAfterRecoveryByBundles`.
+
+**Cost.** Each later bundle for that server repeats the proofs, at about 97 bytes each.
 
 ## Not closed
 

@@ -9,3 +9,5 @@
 **Test.** "a kick demotes nobody if the page notices a split while its dialog is open" in `web/test/client/membership.js`.
 
 **Open.** A kick or an unban that is confirmed before the page shows the split still edits the levels (`RankedMergeTest.promotionSurvivesAHigherUsersConcurrentDemotionOfAnotherUser`, expected to fail).
+
+**Cost.** No request and no format change. A kick that is confirmed after the page has noticed a split leaves its target's level, so a moderator must be demoted after the heal.

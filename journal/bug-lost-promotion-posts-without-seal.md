@@ -10,3 +10,5 @@ Found by the tester of the fix for forks. In an announcement room, a hostile ser
 (`AutoSealTest.sealsAUserWhoPostsUnderAPromotionThatABanCanceled`, expected to fail). The seal would have to name the ban of another user, which the specification and the checker do not permit.
 
 **Test.** `AutoSealTest.sealsAUserWhoPostsUnderAPromotionThatLostItsKey`.
+
+**Cost.** No format or protocol change. Honest messages of a split under lost power levels now count toward a seal, as those that ignore a demotion do. The time of the search was not measured.

@@ -7,3 +7,5 @@ Found when a change of timing flipped `FullDiskTest.transferResumesAfterEachOfMa
 **Fix.** The interval grows in proportion to the ratio, so the rate of wasted bytes has the same bound. All 12 seeds resume within 10 s.
 
 **Test.** That test, with a second seed.
+
+**Cost.** No format or protocol change. A subscriber that loses between 8 and 30 times what it stores is served again sooner.
