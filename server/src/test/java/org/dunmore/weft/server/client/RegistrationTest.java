@@ -213,13 +213,8 @@ class RegistrationTest {
         MemoryStore backup = ApiFixture.copyStore(server.store, new MemoryStore());
         server.nowMillis -= 86_400_000;
         String roomId = user.createRoom("{}");
-        ApiFixture restored = new ApiFixture(server, backup);
 
-        restored.pullFrom(server, roomId);
-
-        restored.new User(user.id, user.accessToken)
-                .get("/rooms/" + roomId + "/state")
-                .assertOk();
+        assertReturnedJoinLocksNothing(backup, server, user, roomId);
     }
 
     @ParameterizedTest
@@ -233,13 +228,8 @@ class RegistrationTest {
         if (isWrittenOnOtherData) {
             Accounts.clearEventMarking(backup);
         }
-        ApiFixture restored = new ApiFixture(server, backup);
 
-        restored.pullFrom(writer, roomId);
-
-        restored.new User(user.id, user.accessToken)
-                .get("/rooms/" + roomId + "/state")
-                .assertOk();
+        assertReturnedJoinLocksNothing(backup, writer, user, roomId);
     }
 
     @Test
@@ -263,9 +253,14 @@ class RegistrationTest {
         User user = registerBeforeSuspectedLoss(server, "doctor");
         MemoryStore snapshot = ApiFixture.copyStore(server.store, new MemoryStore());
         String roomId = user.createRoom("{}");
-        ApiFixture restored = new ApiFixture(server, snapshot);
 
-        restored.pullFrom(server, roomId);
+        assertReturnedJoinLocksNothing(snapshot, server, user, roomId);
+    }
+
+    private void assertReturnedJoinLocksNothing(MemoryStore backup, ApiFixture writer, User user, String roomId) {
+        ApiFixture restored = new ApiFixture(server, backup);
+
+        restored.pullFrom(writer, roomId);
 
         restored.new User(user.id, user.accessToken)
                 .get("/rooms/" + roomId + "/state")
