@@ -8,7 +8,7 @@ Found by the tester of the witness rule. A banned user of level 0 forked at a lo
 
 **Cost.** The second sweep of a round could apply winning levels that it then canceled. No seed showed a loss from that, but [a tester did](bug-canceled-levels-cancel-moderation.md), and the rule has changed since.
 
-**Tests.** `ForkPropertyTest.forksUnderALostPromotionCancelNoWitness` failed on 8,217 of 60,000 seeds. The earlier properties had only the creator as the witness, whose round no fork shares.
+**Tests.** `ForkPropertyTest.forksUnderALostPromotionCancelNoWitness` failed on 8,217 of 60,000 seeds. `forksGiveNoRightAfterAnAdministratorSavedTheLevels` uses the general generator. The earlier properties had only the creator as the witness, whose round no fork shares.
 
 **Open.** A ban by a user below the lost level is no witness, and the fork can cancel it (`LostLevelsTest.forkUnderALostPromotionCancelsNoBanByALowerUser`).
 If it counted, a lower user's fork could cancel honest changes in the round that bans that user, because such a witness is not decided until a later round.

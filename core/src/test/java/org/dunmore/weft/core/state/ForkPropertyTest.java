@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.core.state.ModerationHistory.USERS;
 
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
@@ -19,6 +20,13 @@ class ForkPropertyTest {
     @Test
     void forksGiveNoRightThatTheCurrentLevelsDeny() {
         assertThat(IntStream.range(0, SEED_COUNT).filter(ForkPropertyTest::keepsForkWithoutLevel))
+                .as("failing seeds")
+                .isEmpty();
+    }
+
+    @Test
+    void forksGiveNoRightAfterAnAdministratorSavedTheLevels() {
+        assertThat(IntStream.range(0, SEED_COUNT).filter(ForkPropertyTest::keepsForkAfterAdminWitness))
                 .as("failing seeds")
                 .isEmpty();
     }
@@ -60,9 +68,26 @@ class ForkPropertyTest {
     }
 
     static boolean keepsForkWithoutLevel(int seed) {
+        return keepsForkWithoutLevel(seed, false);
+    }
+
+    static boolean keepsForkAfterAdminWitness(int seed) {
+        return keepsForkWithoutLevel(seed, true);
+    }
+
+    private static boolean keepsForkWithoutLevel(int seed, boolean isWitnessByAdmin) {
         ModerationHistory history = new ModerationHistory(RoomVersion.WEFT_1, seed, 2 + seed % 2, true);
         PowerLevels levels = history.resolvedState.getPowerLevels();
-        history.setLevel("@unrelated:s", 0);
+        String witnessSender = USERS.stream()
+                .skip(isWitnessByAdmin ? 1 : 0)
+                .filter(userId -> levels.getUserLevel(userId) >= 100
+                        && history.resolvedState.getMembership(userId) == Membership.JOIN)
+                .findFirst()
+                .orElse(null);
+        if (witnessSender == null) {
+            return false;
+        }
+        history.setLevel(witnessSender, "@unrelated:s", isWitnessByAdmin ? levels.getDefaultUserLevel() : 0);
         int forkIndex = history.nodes.size();
         USERS.stream()
                 .filter(userId -> levels.getUserLevel(userId) < levels.getRequiredLevel(EventTypes.POWER_LEVELS, true))

@@ -136,9 +136,13 @@ final class ModerationHistory {
 
     /** Has the creator set the level of {@code userId} after all events. */
     void setLevel(String userId, long level) {
+        setLevel(CREATOR, userId, level);
+    }
+
+    void setLevel(String sender, String userId, long level) {
         ObjectNode content = readLevels(resolveAllEvents());
         content.withObjectProperty("users").put(userId, level);
-        appendIfAuthorized(listAllEvents(), createBody(CREATOR, EventTypes.POWER_LEVELS, "", content.toString()));
+        appendIfAuthorized(listAllEvents(), createBody(sender, EventTypes.POWER_LEVELS, "", content.toString()));
     }
 
     /** Returns whether a restricting event that does not follow {@code node} saw power levels of its lineage lose. */
