@@ -16,10 +16,7 @@ public final class RoomBudget {
     public static final long MERGE_INTERVAL_MILLIS = 10_000;
 
     private static final long OWN_FORK_EXPIRY_MILLIS = 3_600_000;
-    private static final long MAX_FORK_DELAY_MILLIS = 3_600_000;
-
-    /** A member that was away receives the forks of several restores at once, so up to a pack's limit they prove nothing. */
-    private static final long MAX_UNPROVEN_FORK_DELAY_MILLIS = 2000;
+    private static final long FORK_SUSPENSION_MILLIS = 3_600_000;
 
     /** Leaves half of P4's 60 s to the transfer. */
     private static final long MAX_UNPROVEN_DELAY_MILLIS = 30_000;
@@ -81,15 +78,15 @@ public final class RoomBudget {
         return count - excusedCount;
     }
 
-    /** Counts forks that the peer delivered in its own chain. Beyond the free ones, each doubles the delay. */
+    /**
+     * Counts forks that the peer delivered in its own chain. A member that was away receives the forks of several
+     * restores at once, so up to a pack's limit they prove nothing.
+     */
     public void recordOwnForks(long now, int count) {
         ownForkCount = Math.max(0, ownForkCount - (now - lastOwnForkMillis) / OWN_FORK_EXPIRY_MILLIS) + count;
         lastOwnForkMillis = now;
-        if (ownForkCount > FREE_OWN_FORKS) {
-            long maxDelay =
-                    ownForkCount > MAX_OWN_FORKS_PER_PACK ? MAX_FORK_DELAY_MILLIS : MAX_UNPROVEN_FORK_DELAY_MILLIS;
-            long delay = Math.min(maxDelay, 500L << Math.min(ownForkCount - FREE_OWN_FORKS, 20));
-            suspendPeer(now + delay, "delivered " + ownForkCount + " forks of its own chain");
+        if (ownForkCount > MAX_OWN_FORKS_PER_PACK) {
+            suspendPeer(now + FORK_SUSPENSION_MILLIS, "delivered " + ownForkCount + " forks of its own chain");
         }
     }
 

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -155,6 +156,16 @@ class SlowPeerTest {
         simulation.getNetwork().healNetwork();
 
         fixture.awaitEvent(0, lastId);
+    }
+
+    @Test
+    void restoresUpToTheForkLimitSuspendNobody() {
+        Fixture fixture = Fixture.createFixture(2);
+        forbidSuspensions(fixture.simulation());
+
+        for (int count = 0; count < RoomBudget.MAX_OWN_FORKS_PER_PACK; count++) {
+            fixture.forkByRestore();
+        }
     }
 
     @Test
