@@ -7,3 +7,4 @@ Found by the reviewer of the deactivation fixes, on real servers. The inviter co
 - **Tried.** Clearing the cutoff at the end of the recovery [gave lost invites to the next holder](bug-lost-invite-admits-next-holder.md), and was undone.
 - **Tests.** `ReactivationTest.repeatedInviteWithASlowClockIsKept`, `inviteWithASlowClockIsKeptWithoutALoss`.
 - **Open.** The first invite is still declined (`inviteWithASlowClockIsKeptAfterTheRecovery`, expected to fail). The server receives the same from a lost invite: an event with an earlier timestamp that cites nothing after the backup.
+- **Cost.** No format or protocol change. The inviter must send that first invite again.
