@@ -128,7 +128,17 @@ public final class ReadAccess {
                 || getSetting(event.getFrontierAfter()) == HistoryVisibility.WORLD_READABLE;
     }
 
-    private boolean isInRange(StoredEvent event) {
+    /** Returns the first position that is neither {@code descendantPosition} nor that of one of its ancestors. */
+    public int findFirstNonAncestor(int descendantPosition) {
+        int position = ancestry.findFirstGapBound(room, descendantPosition);
+        while (position <= descendantPosition && ancestry.isInPast(room, room.getEvent(position), descendantPosition)) {
+            position++;
+        }
+        return position;
+    }
+
+    /** Returns whether the user's membership covers {@code event}. The history visibility may still hide it. */
+    public boolean isInRange(StoredEvent event) {
         if (departure == null) {
             return isJoined();
         }

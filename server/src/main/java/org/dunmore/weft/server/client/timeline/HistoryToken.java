@@ -3,10 +3,13 @@ package org.dunmore.weft.server.client.timeline;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +53,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
             SyncToken token = reader.services().tokens().parseToken(text, reader.viewer(), parameterName);
             // A rollback lowers the token's positions, and the events that preceded it can return at any later
             // position.
-            return isUpperEnd && token.hasLoweredPositions() ? UNBOUNDED : fromSyncToken(token, reader);
+            return isUpperEnd && token.hasLoweredPositions() ? UNBOUNDED : fromSyncToken(token, isUpperEnd, reader);
         }
         Matcher matcher = SYNTAX.matcher(text);
         try {
@@ -75,7 +78,7 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
     }
 
     /** A token from before a loss of data has no position in a room that has returned since, and then excludes nothing. */
-    private static HistoryToken fromSyncToken(SyncToken token, RoomReader reader) {
+    private static HistoryToken fromSyncToken(SyncToken token, boolean isUpperEnd, RoomReader reader) {
         SyncRegistry registry = reader.services().registry();
         Room room = reader.getRoom();
         RoomProgress progress = registry.getProgress(token, reader.viewer().userId(), room);
@@ -84,7 +87,41 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
         boolean awaitsReplay = progress.cursor() == null
                 ? EarlierJoins.hasReturnedJoin(room, reader.viewer().userId(), version, token)
                 : position == 0;
-        return awaitsReplay ? UNBOUNDED : fromLogPosition(position);
+        if (awaitsReplay) {
+            return UNBOUNDED;
+        }
+        return fromLogPosition(
+                isUpperEnd ? position : Math.min(position, findGapStart(progress.cursor(), version, reader)));
+    }
+
+    /**
+     * Returns the first position that the client may have passed while it was unreadable, if a rejoin or a lift has since
+     * revealed it; otherwise {@link Integer#MAX_VALUE}. The client reads from its sync token to fill a limited timeline.
+     */
+    private static int findGapStart(@Nullable RoomCursor cursor, ChangeLog.RoomVersion version, RoomReader reader) {
+        ReadAccess access = reader.access();
+        if (cursor == null) {
+            int resumePosition = access.isJoined() || access.getEndPosition() > version.length()
+                    ? EarlierJoins.findResumePosition(
+                            reader.getRoom(), reader.viewer().userId(), version)
+                    : 0;
+            return resumePosition == 0 ? Integer.MAX_VALUE : access.findFirstNonAncestor(resumePosition - 1);
+        }
+        int gapEndPosition = cursor.gapEndPosition();
+        if (gapEndPosition > reader.getRoom().getLength()) {
+            // A restore has lost the departure.
+            return 0;
+        }
+        int startPosition = gapEndPosition == RoomCursor.NONE || gapEndPosition == access.getEndPosition()
+                ? Integer.MAX_VALUE
+                : access.findFirstNonAncestor(gapEndPosition - 1);
+        Retractions retractions = reader.view().getRetractions();
+        int endIndex = Math.min(retractions.getCount(), cursor.retractionIndex() + RoomUpdate.MAX_PAGE_LENGTH);
+        return IntStream.range(cursor.retractionIndex(), endIndex)
+                .mapToObj(retractions::getRetraction)
+                .filter(cursor::hasPassedLiftedEvent)
+                .mapToInt(Retractions.Retraction::targetPosition)
+                .reduce(startPosition, Math::min);
     }
 
     /**

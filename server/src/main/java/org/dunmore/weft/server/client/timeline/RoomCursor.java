@@ -82,6 +82,14 @@ record RoomCursor(int position, int retractionIndex, StateCursor state, int gapE
                 || retractions.isSearchPending();
     }
 
+    /** Returns whether {@code retraction} is a lift that reveals an event below this cursor. */
+    boolean hasPassedLiftedEvent(Retractions.Retraction retraction) {
+        // A cursor beyond the cause has read this entry before, and reads the list again after a rejoin.
+        return retraction.kind() != Retractions.Kind.REDACTION
+                && retraction.targetPosition() < position
+                && position <= retraction.causePosition() + 1;
+    }
+
     RoomCursor forgetState() {
         return new RoomCursor(position, retractionIndex, StateCursor.EMPTY, gapEndPosition);
     }

@@ -13,13 +13,14 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Memberships;
+import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.Retractions;
 import org.jspecify.annotations.Nullable;
 
 /** The section of one joined or left room in a sync response, and the cursor that follows it. */
 final class RoomUpdate {
     /** Bounds a page of events that the client is not shown. */
-    private static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
+    static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
 
     /** A page with less space left does not try to take a whole chunk. */
     static final int TYPICAL_CHUNK_BYTES = 96 << 10;
@@ -55,7 +56,7 @@ final class RoomUpdate {
     private boolean isWindow;
     private boolean limited;
 
-    /** Whether the cursor may pass an event that the user cannot read. */
+    /** Whether the cursor passes an event outside a former member's readable range. */
     private boolean omitsUnreadableEvent;
 
     /** Whether the unread count may have changed through a message, redaction or receipt that the filter omits. */
@@ -133,7 +134,9 @@ final class RoomUpdate {
         }
         isWindow = true;
         limited |= isShortened || !scan.isExhausted();
-        omitsUnreadableEvent = true;
+        ReadAccess access = reader.access();
+        omitsUnreadableEvent =
+                !access.isJoined() && access.findFirstNonAncestor(access.getEndPosition() - 1) < endPosition;
         state.addSkippedState(since, endPosition);
         addLazyMembers(since.state(), endPosition);
         state.rewindWindow(timeline);
@@ -188,7 +191,7 @@ final class RoomUpdate {
         int endPosition = reader.access().getEndPosition();
         boolean isGapUnreadable = since.gapEndPosition() == endPosition;
         limited |= since.gapEndPosition() != RoomCursor.NONE && !isGapUnreadable;
-        return isGapUnreadable || (omitsUnreadableEvent && !reader.access().isJoined()) ? endPosition : RoomCursor.NONE;
+        return isGapUnreadable || omitsUnreadableEvent ? endPosition : RoomCursor.NONE;
     }
 
     /** Counts the unread messages below the cursor until {@code deadlineNanos}, and returns whether that is complete. */
@@ -318,7 +321,7 @@ final class RoomUpdate {
     private void addEvent(int position, int heldEndPosition) {
         StateRow.collectRows(room, position, position + 1, stateRows);
         if (!reader.access().canSee(position)) {
-            omitsUnreadableEvent = true;
+            omitsUnreadableEvent |= !reader.access().isInRange(room.getEvent(position));
             replaceUnreadableRedaction(position, heldEndPosition);
             return;
         }
@@ -409,10 +412,7 @@ final class RoomUpdate {
                 if (position < getHeldEndPosition(since)) {
                     addRetraction(retraction);
                 }
-            } else if (position < since.position()
-                    && since.position() <= retraction.causePosition() + 1
-                    && reader.access().canSee(position)) {
-                // A cursor beyond the cause has read this entry before, and reads the list again after a rejoin.
+            } else if (since.hasPassedLiftedEvent(retraction) && reader.access().canSee(position)) {
                 if (retraction.kind() == Retractions.Kind.DELIVERY && addsLiftedEvents) {
                     usedBytes += addLiftedEvent(position);
                 } else {

@@ -123,6 +123,7 @@ class LiftedSealSyncTest extends TwoServerRoom {
         List<SyncClient> clients =
                 List.of(new SyncClient(alice, room), new SyncClient(alice, room), new SyncClient(alice, room));
         int initialLimitCount = clients.getFirst().limitedCount;
+        clients.forEach(client -> client.fillsGaps = true);
         List<String> texts = new ArrayList<>();
         boolean isSealed = false;
         for (int step = 0; step < 40; step++) {
@@ -150,6 +151,9 @@ class LiftedSealSyncTest extends TwoServerRoom {
             if (client.limitedCount == initialLimitCount) {
                 assertThat(client.getTexts()).containsExactlyInAnyOrderElementsOf(texts);
             }
+            List<String> heldTexts = new ArrayList<>(client.getTexts());
+            heldTexts.addAll(TestUser.listTexts(client.gapEvents));
+            assertThat(heldTexts).as("the timeline and its filled gaps").containsAll(texts);
         }
     }
 

@@ -18,8 +18,10 @@ class RejoinBetweenPagesTest extends TwoServerRoom {
         if (leavesAgain) {
             nurse.setMembership(room, nurse, "leave");
         }
+        client.fillsGaps = true;
         client.syncOnce();
         assertThat(client.limitedCount).isOne();
+        assertThat(TestUser.listTexts(client.gapEvents)).contains("concurrent");
 
         client.catchUp();
         assertThat(client.limitedCount).isOne();

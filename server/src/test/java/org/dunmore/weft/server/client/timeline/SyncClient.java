@@ -24,6 +24,11 @@ final class SyncClient {
     /** Like matrix-js-sdk, which drops a timeline event whose ID it holds, but applies every redaction. */
     boolean ignoresKnownEvents;
 
+    /** Whether the client reads /messages from the {@code prev_batch} of a limited timeline back to its previous token. */
+    boolean fillsGaps;
+
+    final List<JsonNode> gapEvents = new ArrayList<>();
+
     /** The room's part of the last response that had one. */
     JsonNode lastRoom;
 
@@ -55,12 +60,17 @@ final class SyncClient {
 
     boolean syncOnce() {
         TestUser.Reply reply = user.get("/sync?since=" + token + query);
+        String since = token;
         token = reply.assertOk().get("next_batch").stringValue();
         compressedCount += reply.compressed() ? 1 : 0;
         for (Map.Entry<String, JsonNode> rooms : reply.body().get("rooms").properties()) {
             if (rooms.getValue().has(roomId.toString())) {
                 section = rooms.getKey();
                 applyRoom(rooms.getValue().get(roomId.toString()));
+                if (fillsGaps && lastRoom.at("/timeline/limited").booleanValue(false)) {
+                    gapEvents.addAll(user.readPages(
+                            roomId, lastRoom.at("/timeline/prev_batch").stringValue(), "dir=b&limit=100&to=" + since));
+                }
                 return true;
             }
         }
