@@ -114,7 +114,8 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
 
     private void recordLostJoins(KeyValueStore source) {
         try {
-            restored.applyWrites(target -> LostJoins.recordJoins(source, () -> loadRooms(source), target));
+            restored.applyWrites(target -> LostJoins.recordJoins(
+                    source, () -> loadRooms(source), target, () -> loadRooms(new OverlayStore(restored))));
         } catch (RuntimeException e) {
             // A damaged room must not turn the report about the accounts into a warning.
             LOG.warn("cannot read the rooms in {}; running clients may go on listing lost rooms", directory, e);

@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -16,61 +19,68 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.Memberships;
 
-/** The local joins in the rooms that restores have removed. A sync token names no room, so only these rows can. */
+/** The local joins that restores have lost. A sync token names no room, so only these rows can. */
 public final class LostJoins {
     private LostJoins() {}
 
     /**
-     * Replaces the rows in {@code target}, a restored store, with the joins in the rooms that only {@code source} has, and
-     * with the rows of {@code source} for the rooms that it lacks: a client may not have synced since the earlier restore.
+     * Replaces the rows in {@code target}, a restored store, with the joins that only {@code source} has, and with the rows
+     * of {@code source}: a client may not have synced since the earlier restore. The rooms of the two stores are loaded one
+     * after the other, so that they need not fit the heap together.
      */
-    public static void recordJoins(KeyValueStore source, Supplier<RoomRegistry> sourceRooms, KeyValueStore target) {
+    public static void recordJoins(
+            KeyValueStore source,
+            Supplier<RoomRegistry> sourceRooms,
+            KeyValueStore target,
+            Supplier<RoomRegistry> targetRooms) {
+        Set<EventId> keptEventIds = new HashSet<>();
+        forEachLocalMember(targetRooms.get(), (_, member) -> keptEventIds.add(member.getId()));
         List<byte[]> oldKeys = new ArrayList<>();
         target.scanPrefix(Table.LOST_JOINS.createKey(), (key, _) -> oldKeys.add(key));
         oldKeys.forEach(target::delete);
-        Set<RoomId> lostRoomIds = readRoomIds(source);
-        source.scanPrefix(Table.LOST_JOINS.createKey(), (key, value) -> {
-            ByteReader reader = new ByteReader(key, 1, key.length);
-            reader.readString(Identifiers.MAX_BYTES, "user ID length");
-            if (!lostRoomIds.contains(RoomId.read(reader))) {
-                target.put(key, value);
-            }
-            return true;
-        });
-        lostRoomIds.removeAll(readRoomIds(target));
-        if (lostRoomIds.isEmpty()) {
-            return;
-        }
-        RoomRegistry rooms = sourceRooms.get();
+        source.copyPrefix(Table.LOST_JOINS.createKey(), target);
+        forEachLocalMember(sourceRooms.get(), (room, member) -> recordMember(room, member, keptEventIds, target));
+    }
+
+    private static void forEachLocalMember(RoomRegistry rooms, BiConsumer<Room, StateEvent> action) {
         for (Room room : rooms.getRooms()) {
-            if (lostRoomIds.contains(room.getId())) {
-                recordRoom(room, rooms.getServerName(), target);
-            }
+            room.getCurrentState().forEach(event -> {
+                if (event.getType().equals(EventTypes.MEMBER)
+                        && Identifiers.isUserOfServer(event.getStateKey(), rooms.getServerName())) {
+                    action.accept(room, event);
+                }
+            });
         }
     }
 
-    private static void recordRoom(Room room, String serverName, KeyValueStore target) {
-        boolean mayReturn = room.getServers().getJoinedServers().stream().anyMatch(name -> !name.equals(serverName));
-        room.getCurrentState().forEach(event -> {
-            if (event.getMembership() == Membership.JOIN
-                    && Identifiers.isUserOfServer(event.getStateKey(), serverName)) {
-                StateEvent join = Memberships.findFirstJoin(event);
-                ByteWriter key = Table.LOST_JOINS.startKey().writeString(event.getStateKey());
-                room.getId().write(key);
-                target.put(
-                        key.toByteArray(),
-                        new ByteWriter()
-                                .writeLong(join.getTimestamp())
-                                .writeBoolean(mayReturn)
-                                .toByteArray());
-            }
-        });
+    /** Records the user's first lost join, even if it has ended: a client may have missed that end. */
+    private static void recordMember(Room room, StateEvent member, Set<EventId> keptEventIds, KeyValueStore target) {
+        StateEvent join = null;
+        for (StateEvent event = member;
+                event != null && !keptEventIds.contains(event.getId());
+                event = event.getReplacedEvent()) {
+            join = event.getMembership() == Membership.JOIN ? event : join;
+        }
+        if (join != null) {
+            ByteWriter keyWriter = Table.LOST_JOINS.startKey().writeString(member.getStateKey());
+            room.getId().write(keyWriter);
+            byte[] key = keyWriter.toByteArray();
+            byte[] oldValue = target.get(key);
+            long oldTimestamp = oldValue == null ? Long.MAX_VALUE : new ByteReader(oldValue).readLong();
+            boolean mayReturn = room.getServers().getJoinedServers().stream()
+                    .anyMatch(name -> !Identifiers.isUserOfServer(member.getStateKey(), name));
+            target.put(
+                    key,
+                    new ByteWriter()
+                            .writeLong(Math.min(join.getTimestamp(), oldTimestamp))
+                            .writeBoolean(mayReturn)
+                            .toByteArray());
+        }
     }
 
     /**
-     * Returns the removed rooms that {@code userId} had joined by {@code maxTimestamp}. It omits those that another member
+     * Returns the rooms with a lost join of {@code userId} up to {@code maxTimestamp}. It omits those that another member
      * may hold and for which {@code mayLackEvents} holds.
      */
     static List<RoomId> listRoomIds(
@@ -83,15 +93,6 @@ public final class LostJoins {
             if (reader.readLong() <= maxTimestamp && !(reader.readBoolean() && mayLackEvents.test(roomId))) {
                 roomIds.add(roomId);
             }
-            return true;
-        });
-        return roomIds;
-    }
-
-    private static Set<RoomId> readRoomIds(KeyValueStore store) {
-        Set<RoomId> roomIds = new HashSet<>();
-        store.scanPrefix(Table.ROOMS.createKey(), (_, value) -> {
-            roomIds.add(RoomId.read(new ByteReader(value)));
             return true;
         });
         return roomIds;

@@ -399,7 +399,7 @@ final class SyncBatch {
             readEndedRemoteInvites();
         }
         if (since.kind() == SyncToken.Kind.ROLLED_BACK) {
-            registry.listDestroyedRooms(viewer.userId(), since).stream()
+            registry.listLostJoins(viewer.userId(), since).stream()
                     .filter(roomId -> reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId))
                     .forEach(this::closeRoom);
         }

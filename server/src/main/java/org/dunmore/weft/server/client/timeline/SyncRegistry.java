@@ -177,11 +177,9 @@ final class SyncRegistry {
         return context.gateway().getRecovery().mayLackEvents(roomId);
     }
 
-    /** Returns the rooms that the client of {@code token} may list as joined, and that a restore has destroyed. */
-    List<RoomId> listDestroyedRooms(String userId, SyncToken token) {
-        return LostJoins.listRoomIds(context.store(), userId, token.latestJoinTimestamp(), this::mayLackEvents).stream()
-                .filter(roomId -> context.rooms().findRoom(roomId) == null)
-                .toList();
+    /** Returns the rooms that the client of {@code token} may list as joined, and whose join a restore has lost. */
+    List<RoomId> listLostJoins(String userId, SyncToken token) {
+        return LostJoins.listRoomIds(context.store(), userId, token.latestJoinTimestamp(), this::mayLackEvents);
     }
 
     void handleAccountData(String userId, @Nullable RoomId roomId) {

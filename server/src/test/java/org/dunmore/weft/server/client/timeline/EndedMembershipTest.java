@@ -11,6 +11,8 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.FinishedRecovery;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
@@ -71,7 +73,7 @@ class EndedMembershipTest extends TwoServerRoom {
         MemoryStore backup = west.copyStore();
         SyncClient keptClient = new SyncClient(alice, room);
         SyncClient client = new SyncClient(alice, alice.createRoom());
-        LostJoins.recordJoins(west.store, () -> west.rooms, backup);
+        west.recordLostJoins(backup);
         west.restartServer(backup);
         client.catchUp();
 
@@ -82,12 +84,44 @@ class EndedMembershipTest extends TwoServerRoom {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinThatARestoreLostEndsInTheLeaveSection(boolean missesLeave) {
+        RoomId localRoom = creator.createRoom();
+        MemoryStore backup = west.copyStore();
+        alice.joinRoom(localRoom);
+        SyncClient client = new SyncClient(alice, localRoom);
+        if (missesLeave) {
+            alice.setMembership(localRoom, alice, "leave");
+        }
+        west.recordLostJoins(backup);
+        west.restartServer(backup);
+        client.catchUp();
+
+        assertThat(client.section).isEqualTo("leave");
+    }
+
+    @Test
+    void joinThatReturnsAfterARestoreIsInNoLeaveSection() {
+        TestUser nurse = west.getUser("nurse");
+        MemoryStore backup = west.copyStore();
+        nurse.joinRoom(room);
+        healServers();
+        SyncClient client = new SyncClient(nurse, room);
+        west.recordLostJoins(backup);
+        west.restartServer(backup);
+        healServers();
+
+        assertThat(nurse.get("/sync?since=" + client.token).assertOk().at("/rooms/leave"))
+                .isEmpty();
+    }
+
     @Test
     void destroyedRoomEndsInTheLeaveSectionAfterASecondRestore() {
         List<MemoryStore> backups = List.of(west.copyStore(), west.copyStore());
         SyncClient client = new SyncClient(alice, alice.createRoom());
         for (MemoryStore backup : backups) {
-            LostJoins.recordJoins(west.store, () -> west.rooms, backup);
+            west.recordLostJoins(backup);
             west.restartServer(backup);
         }
         client.catchUp();
@@ -101,7 +135,7 @@ class EndedMembershipTest extends TwoServerRoom {
     void destroyedSharedRoomEndsInTheLeaveSectionAfterTheRecovery() {
         MemoryStore backup = west.copyStore();
         SyncClient client = new SyncClient(alice, creator.createRoom(alice, bob));
-        LostJoins.recordJoins(west.store, () -> west.rooms, backup);
+        west.recordLostJoins(backup);
         AtomicBoolean isRecovering = new AtomicBoolean(true);
         west.recovery = new FinishedRecovery() {
             @Override

@@ -97,6 +97,12 @@ final class TestServer implements TimeSource, CommitGate {
         api.addRoutes(router);
     }
 
+    /** Writes to {@code backup} what {@code weft restore} records of this server's joins. */
+    void recordLostJoins(MemoryStore backup) {
+        LostJoins.recordJoins(
+                store, () -> rooms, backup, () -> new RoomRegistry(backup.copy(), identity, () -> wallMillis));
+    }
+
     MemoryStore copyStore() {
         return ((MemoryStore) store).copy();
     }
