@@ -227,27 +227,50 @@ test("a kick of a moderator in a split keeps the other side's promotion", async 
   assert.equal(await moderateDuringPromotion(context, "Split kick", ["Kick"]), 50);
 });
 
-test("a kick demotes nobody if the page notices a split while its dialog is open", async () => {
-  const [owner, moderator] = await pages.registerUsers(0, 0);
-  const roomId = await owner.createRoom("Open dialog", moderator);
-  await promoteUser(owner, roomId, moderator);
-  const page = await pages.openRoom(owner, "Open dialog");
-  await clickButton(page, "People");
-  await clickButton(findPerson(page, moderator), "Kick");
-  const dialog = page.getByRole("dialog");
-  await dialog.getByText("ends their moderator rights").waitFor();
-  const status = await page.evaluate(
-    ([path, token]) => fetch(path, { headers: { authorization: `Bearer ${token}` } }).then((body) => body.json()),
-    [`/_weft/client/v1/rooms/${roomId}/status`, owner.accessToken],
-  );
-  status.unreachable = [{ server: "camp.test", since_ts: status.server_ts }];
-  await page.route(/\/rooms\/[^/]+\/status$/, (route) => route.fulfill({ json: status }));
-  await dialog.getByText("Demote them when all servers are reachable").waitFor();
-  await clickButton(dialog, "Kick");
-  await owner.waitForMembership(roomId, moderator, "leave");
-  const { users } = await owner.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`);
-  assert.equal(users[moderator.id], 50);
-});
+for (const [condition, statusFields] of Object.entries({
+  "a split": { unreachable: [{ server: "camp.test", since_ts: 0 }] },
+  "a catch-up": { pending_event_count: 10_000 },
+  "a recovery": { recovering: true },
+})) {
+  test(`a kick demotes nobody if the page notices ${condition} while its dialog is open`, async () => {
+    const [owner, moderator] = await pages.registerUsers(0, 0);
+    const roomId = await owner.createRoom("Open dialog", moderator);
+    await promoteUser(owner, roomId, moderator);
+    const page = await pages.openRoom(owner, "Open dialog");
+    await clickButton(page, "People");
+    await clickButton(findPerson(page, moderator), "Kick");
+    const dialog = page.getByRole("dialog");
+    await dialog.getByText("ends their moderator rights").waitFor();
+    const status = await page.evaluate(
+      ([path, token]) => fetch(path, { headers: { authorization: `Bearer ${token}` } }).then((body) => body.json()),
+      [`/_weft/client/v1/rooms/${roomId}/status`, owner.accessToken],
+    );
+    await page.route(/\/rooms\/[^/]+\/status$/, (route) => route.fulfill({ json: { ...status, ...statusFields } }));
+    await dialog.getByText("Demote them when all servers are reachable").waitFor();
+    await clickButton(dialog, "Kick");
+    await owner.waitForMembership(roomId, moderator, "leave");
+    const { users } = await owner.callApi("GET", `/rooms/${roomId}/state/m.room.power_levels`);
+    assert.equal(users[moderator.id], 50);
+  });
+}
+
+for (const actions of [["ban", "unban"], ["kick"]]) {
+  test(`an open page shows a ban that follows ${actions.join(" and ")}`, async () => {
+    const [owner, user] = await pages.registerUsers(0, 0);
+    const roomId = await owner.createRoom("Second ban", user);
+    const page = await pages.openRoom(user, "Second ban");
+    for (const action of actions) await changeMembership(owner, roomId, action, user);
+    await page.locator("#removal").waitFor();
+    // The first request for the ban waits, so that the test need not wait for the next one.
+    const { promise: banPromise, resolve: confirmBan } = Promise.withResolvers();
+    await page.route(/\/_weft\/.*\/ban$/, (route) => banPromise.then(() => route.continue()));
+    await reloadAndSync(page);
+    await page.locator("#removal", { hasText: /is lifted|removed you/ }).waitFor();
+    await owner.callApi("POST", `/rooms/${roomId}/ban`, { user_id: user.id, reason: "second offense" });
+    confirmBan();
+    await page.locator("#removal", { hasText: /banned you.*second offense/s }).waitFor();
+  });
+}
 
 test("a kick or an unban demotes a moderator, and one who has left can be demoted", async () => {
   const [owner, kicked, banned, leaver] = await pages.registerUsers(0, 0, 0, 0);
@@ -255,6 +278,8 @@ test("a kick or an unban demotes a moderator, and one who has left can be demote
   for (const user of [kicked, banned, leaver]) await promoteUser(owner, roomId, user);
   await leaver.callApi("POST", `/rooms/${roomId}/leave`, {});
   const page = await pages.openRoom(owner, "Rights");
+  await clickButton(page, "Network");
+  await page.locator("#unreachable-list").waitFor({ state: "attached" });
   await clickButton(page, "People");
   assert.match(await confirmAction(findPerson(page, kicked), "Kick"), /ends their moderator rights/);
   await confirmAction(findPerson(page, banned), "Ban");

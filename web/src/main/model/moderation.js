@@ -2,6 +2,7 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { getArrivalIndex, MEMBER_TYPE, SEAL_TYPE, toText } from "./events.js";
+import { ownUserId } from "./storage.js";
 import { Task } from "./task.js";
 
 const BAN_INTERVAL_MILLIS = 10_000;
@@ -24,19 +25,36 @@ export class ModerationHistory {
     this.#room = room;
   }
 
-  /** A server without a member of the room receives no unban, so its sync cannot report one. */
+  /** A sync reports no change between a leave and a ban, and a server without a member of the room receives no unban. */
   startBanRequest() {
     const member = this.#room.getOwnMemberEvent();
-    if (member?.content.membership !== "ban") return;
+    if (!member || !["ban", "leave"].includes(member.content.membership)) return;
     this.#banTask.startIfDue(async () => {
       try {
         const { banned } = await callApi("GET", encodePath`/_weft/client/v1/rooms/${this.#room.id}/ban`);
+        if (banned && this.#room.getRemovalCause() !== "ban") await this.#loadBan(member);
         this.liftedBanId = banned ? "" : member.event_id;
       } catch (error) {
         // The other server may be unreachable for hours, so a failure keeps the interval.
         requireApiError(error);
       }
     });
+  }
+
+  /**
+   * Replaces `member` with the user's current ban. Only an initial sync serves that to a former member.
+   * @param {MatrixEvent} member
+   */
+  async #loadBan(member) {
+    const { id, state } = this.#room;
+    const filter = JSON.stringify({
+      room: { rooms: [id], include_leave: true, timeline: { limit: 1 }, state: { lazy_load_members: true } },
+    });
+    const { rooms } = await callApi("GET", encodePath`/sync?filter=${filter}`);
+    /** @type {MatrixEvent | undefined} */
+    const event = rooms?.leave?.[id]?.timeline.events.at(-1);
+    const isBan = event?.type === MEMBER_TYPE && event.state_key === ownUserId && event.content.membership === "ban";
+    if (isBan && this.#room.getOwnMemberEvent() === member) state.applyEvents([event]);
   }
 
   /** Loads the current member event of one target that the lazily loaded state lacks. */

@@ -47,6 +47,13 @@ export class RoomNetwork {
     return this.status ? this.status.server_ts + Date.now() - this.#statusRequestMillis : Infinity;
   }
 
+  /** Returns whether a new event may be concurrent with a backlog: in a split, a catch-up or a recovery, or if unknown. */
+  mayLackEvents() {
+    if (!this.status) return true;
+    const { unreachable, pending_event_count: pendingCount, recovering } = this.status;
+    return unreachable.some(({ invited }) => !invited) || pendingCount > 0 || recovering;
+  }
+
   /**
    * A server that holds a message also holds the sender's earlier ones, so only the newest is polled, and its count is a
    * lower bound for the others.

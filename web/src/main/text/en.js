@@ -169,8 +169,9 @@ export const ENGLISH = {
   confirmKick: "Remove {target} from {room}? They can join again if the room is public or they are invited.",
   kickEndsRights: "This also ends their moderator rights.",
   rightsInSplit:
-    "A server of this room is unreachable. A change of rights now can undo promotions on its side, and what the promoted people did. A ban does not.",
-  splitKeepsRights: "They will be a moderator again if they return. Demote them when all servers are reachable.",
+    "A server of this room is unreachable, or its history is still arriving. A change of rights now can undo promotions on its side, and what the promoted people did. A ban does not.",
+  splitKeepsRights:
+    "They will be a moderator again if they return. Demote them when all servers are reachable and the room has caught up.",
   kickKeepsRights: "They will be a moderator again if they return. You cannot change that.",
   ban: "Ban",
   confirmBan:

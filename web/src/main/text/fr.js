@@ -179,9 +179,9 @@ export const FRENCH = {
   confirmKick: "Expulser {target} de {room} ? Cette personne pourra revenir si le salon est public ou sur invitation.",
   kickEndsRights: "Cela met aussi fin à ses droits de modération.",
   rightsInSplit:
-    "Un serveur de ce salon est injoignable. Modifier des droits maintenant peut annuler les promotions faites de son côté, et les actions des personnes promues. Un bannissement n’a pas cet effet.",
+    "Un serveur de ce salon est injoignable, ou son historique arrive encore. Modifier des droits maintenant peut annuler les promotions faites de son côté, et les actions des personnes promues. Un bannissement n’a pas cet effet.",
   splitKeepsRights:
-    "Cette personne retrouvera ses droits de modération si elle revient. Retirez-lui le rôle quand tous les serveurs seront joignables.",
+    "Cette personne retrouvera ses droits de modération si elle revient. Retirez-lui le rôle quand tous les serveurs seront joignables et que le salon sera à jour.",
   kickKeepsRights: "Cette personne retrouvera ses droits de modération si elle revient. Vous ne pouvez pas l’empêcher.",
   ban: "Bannir",
   confirmBan:

@@ -26,7 +26,7 @@ export function renderUserActions(room, userId) {
   const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
   const isModerator = state.hasPower(userId, "ban");
   // A dialog can be open when the page notices a split, so its warning and its action call this.
-  const isSplit = () => room.network.status?.unreachable.some(({ invited }) => !invited) ?? false;
+  const isSplit = () => room.network.mayLackEvents();
   /** @param {"kick" | "ban" | "unban"} change */
   const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
   // Power levels are one event, which replaces a concurrent one from the other side of a split.
