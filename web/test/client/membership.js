@@ -259,18 +259,36 @@ for (const actions of [["ban", "unban"], ["kick"]]) {
     const [owner, user] = await pages.registerUsers(0, 0);
     const roomId = await owner.createRoom("Second ban", user);
     const page = await pages.openRoom(user, "Second ban");
+    await page.goto("about:blank");
     for (const action of actions) await changeMembership(owner, roomId, action, user);
-    await page.locator("#removal").waitFor();
     // The first request for the ban waits, so that the test need not wait for the next one.
-    const { promise: banPromise, resolve: confirmBan } = Promise.withResolvers();
+    let confirmBan;
+    const banPromise = new Promise((resolve) => {
+      confirmBan = resolve;
+    });
     await page.route(/\/_weft\/.*\/ban$/, (route) => banPromise.then(() => route.continue()));
-    await reloadAndSync(page);
+    await Promise.all([page.waitForRequest(/since=/), page.goBack({ waitUntil: "commit" })]);
     await page.locator("#removal", { hasText: /is lifted|removed you/ }).waitFor();
     await owner.callApi("POST", `/rooms/${roomId}/ban`, { user_id: user.id, reason: "second offense" });
     confirmBan();
     await page.locator("#removal", { hasText: /banned you.*second offense/s }).waitFor();
   });
 }
+
+test("the withdrawal of an invite kicks no user who has joined while its dialog is open", async () => {
+  const [owner, invitee] = await pages.registerUsers(0, 0);
+  const roomId = await owner.createRoom("Late join");
+  await changeMembership(owner, roomId, "invite", invitee);
+  const page = await pages.openRoom(owner, "Late join");
+  await clickButton(page, "People");
+  await clickButton(findPerson(page, invitee), "Withdraw invite");
+  await invitee.callApi("POST", `/rooms/${roomId}/join`, {});
+  await findPerson(page, invitee).getByText("Kick", { exact: true }).waitFor();
+  const dialog = page.getByRole("dialog");
+  await clickButton(dialog, "Withdraw invite");
+  await dialog.getByText("already in the room").waitFor();
+  assert.equal((await owner.callApi("GET", `/rooms/${roomId}/state/m.room.member/${invitee.id}`)).membership, "join");
+});
 
 test("a kick or an unban demotes a moderator, and one who has left can be demoted", async () => {
   const [owner, kicked, banned, leaver] = await pages.registerUsers(0, 0, 0, 0);

@@ -1,7 +1,7 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
 /** @import { Confirmation } from "./dialog.js" */
-import { changeMembership, setModerator, setSealed } from "../model/actions.js";
+import { changeMembership, InputError, setModerator, setSealed } from "../model/actions.js";
 import { POWER_TYPE } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { getText } from "../text/translate.js";
@@ -69,7 +69,11 @@ export function renderUserActions(room, userId) {
       membership === "invite" && {
         label: "withdrawInvite",
         questionKey: "confirmWithdraw",
-        action: createAction("kick"),
+        action: () => {
+          // The invitee can join while the dialog is open, and the same request would then kick them.
+          if (room.state.getMembership(userId) === "join") throw new InputError("alreadyMember");
+          return changeMembership(room, "kick", userId);
+        },
       },
     canKick &&
       membership === "join" && {
