@@ -24,6 +24,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.StrippedState;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -557,6 +558,32 @@ class ReactivationTest {
     @ExpectedToFail("an account that was created again equals one from before the deactivation")
     void deactivationOfOlderDataEndsNoRoomOfARecreatedAccount() {
         assertRestoreOverOlderDataIsSafe(1, 0);
+    }
+
+    @Test
+    void restoreKeepsTheRoomsOfABackupThatLacksTheLastDeactivation() {
+        String endedRoomId = createPrivateRoomWithNurse();
+        toggleNurse(2);
+
+        assertRestoreOverOlderDataIsSafe(2, 0);
+
+        assertThat(getNurse().sendText(endedRoomId, "hello").status()).isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail("a reactivation of format 5 leaves no record in the account")
+    void deactivationOfOlderFormat5DataEndsNoRoomOfAReactivatedAccount() {
+        MemoryStore olderData = createBackup();
+        new JsonTable(olderData, Table.ACCOUNTS)
+                .put(JsonFields.createObject().put("user_id", NURSE_ID).put("deactivated", true), NURSE_ID);
+        String roomId = createPrivateRoomWithNurse();
+        MemoryStore backup = createBackup();
+
+        Accounts.copyDeactivations(olderData, backup, () -> new RoomRegistry(backup, south.identity, () -> 0));
+        startServer(backup);
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.JOIN);
     }
 
     private void assertRestoreOverOlderDataIsSafe(int olderChangeCount, int backupChangeCount) {

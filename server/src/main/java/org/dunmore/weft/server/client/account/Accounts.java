@@ -140,11 +140,11 @@ public final class Accounts {
                 targetAccounts.put(merged.writeTo(Objects.requireNonNull(account)), userId);
                 continue;
             }
-            if (merged.isUnconfirmed() && known == null) {
-                // The account may have been created again after that deactivation, so that its joins list no ID.
+            if (merged.isUnconfirmed() && (known == null || known.isActive())) {
+                // The joins in target may follow a deactivation of source without listing its ID.
                 rooms = rooms == null ? targetRooms.get() : rooms;
                 for (Room room : rooms.getRooms()) {
-                    merged = merged.appendKeptEvents(listEventsToKeep(room, userId, null, merged));
+                    merged = merged.appendKeptEvents(listEventsToKeep(room, userId, known, merged));
                 }
             }
             if (merged.isUnconfirmed() && (known == null || !known.includesIds(copied))) {
