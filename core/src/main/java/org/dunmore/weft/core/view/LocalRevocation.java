@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.KeyHistory.Grant;
@@ -106,10 +108,28 @@ final class LocalRevocation {
                                 state.get(EventTypes.MEMBER, sender),
                                 before -> before.getMembership(sender) == Membership.JOIN,
                                 _ -> false))
-                .filter(grant ->
-                        grant != null && view.getRevocations().getRepairEvents().findRevocationId(grant) == null)
-                .map(grant -> getStateBefore(grant).get(revocation.getType(), revocation.getStateKey()))
-                .anyMatch(event -> kind.getValue(room, event, target) > value);
+                .filter(grant -> grant != null && isLostIn(getStateBefore(grant), target, value))
+                .map(this::findUserChange)
+                .anyMatch(
+                        change -> change != null && isLostIn(room.getState(change.getFrontierBefore()), target, value));
+    }
+
+    private boolean isLostIn(RoomState state, String target, long value) {
+        return kind.getValue(room, state.get(revocation.getType(), revocation.getStateKey()), target) > value;
+    }
+
+    /** Returns {@code grant}. For a repair, returns the ancestor that it names if that descends from the revocation, or null. */
+    private @Nullable StoredEvent findUserChange(StateEvent grant) {
+        RepairEvents repairEvents = view.getRevocations().getRepairEvents();
+        EventId namedId = repairEvents.findRevocationId(grant);
+        if (namedId == null) {
+            return room.getEvent(grant.getPosition());
+        }
+        if (!repairEvents.hasRevocationAfter(grant, revocation)) {
+            return null;
+        }
+        StoredEvent named = room.getEvent(room.findPosition(namedId));
+        return named.isState() && view.isInPast(named, grant.getPosition()) ? named : null;
     }
 
     /**
@@ -136,7 +156,7 @@ final class LocalRevocation {
                 && kind.permitsAtLevel(state, revocation, level, target, value)
                 && !view.getRevocations()
                         .getPromotions()
-                        .hasRevokedPromotion(room.getEvent(revocation.getPosition()), level, (_, _) -> true);
+                        .hasCanceledPromotion(room.getEvent(revocation.getPosition()), level);
     }
 
     private RoomState getStateBefore(StateEvent event) {

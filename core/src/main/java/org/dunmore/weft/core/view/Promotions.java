@@ -48,15 +48,31 @@ final class Promotions {
     boolean hasRevokedPromotion(StoredEvent event, long requiredLevel, BiPredicate<StateEvent, StateEvent> filter) {
         StateGraph graph = room.getStateGraph();
         int frontier = event.getFrontierBefore();
-        StateEvent levelsEvent = graph.getStateEvent(frontier, EventTypes.POWER_LEVELS, "");
-        return Stream.iterate(
-                        findPromotion(levelsEvent, event.getSender(), requiredLevel),
-                        Objects::nonNull,
-                        promotion -> findPromotion(promotion.getReplacedEvent(), promotion.getSender(), requiredLevel))
+        return streamChain(event, requiredLevel)
                 .anyMatch(promotion -> revocations.hasConcurrentRevocation(
                         room.getEvent(promotion.getPosition()),
                         revocation ->
                                 !graph.includesEvent(frontier, revocation) && filter.test(promotion, revocation)));
+    }
+
+    /** Returns whether a revocation, a dropped join or a raised threshold canceled a promotion in the chain of {@code event}. */
+    boolean hasCanceledPromotion(StoredEvent event, long requiredLevel) {
+        return hasRevokedPromotion(event, requiredLevel, (_, _) -> true)
+                || streamChain(event, requiredLevel).anyMatch(promotion -> {
+                    StoredEvent stored = room.getEvent(promotion.getPosition());
+                    return !revocations.keepsJoin(stored)
+                            || revocations.getMergedLevels(stored).getRequiredLevel(EventTypes.POWER_LEVELS, true)
+                                    > getLevel(promotion.getReplacedEvent(), promotion.getSender());
+                });
+    }
+
+    private Stream<StateEvent> streamChain(StoredEvent event, long requiredLevel) {
+        StateEvent levelsEvent =
+                room.getStateGraph().getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, "");
+        return Stream.iterate(
+                findPromotion(levelsEvent, event.getSender(), requiredLevel),
+                Objects::nonNull,
+                promotion -> findPromotion(promotion.getReplacedEvent(), promotion.getSender(), requiredLevel));
     }
 
     /** Returns whether only a repair has kept the sender's redact level from being canceled with its chain. */

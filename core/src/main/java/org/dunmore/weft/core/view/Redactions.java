@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -16,7 +15,6 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -170,12 +168,10 @@ public final class Redactions {
     /** Ignores the state events that descend from {@code redaction}, which therefore neither cancel nor approve it. */
     private boolean precedesLossOfPower(StoredEvent redaction) {
         String sender = redaction.getSender();
-        StateEvent member = revocations.findNewestNonDescendant(redaction, EventTypes.MEMBER, sender);
-        PowerLevels levels = room.getStateGraph()
-                .getPowerLevels(revocations.findNewestNonDescendant(redaction, EventTypes.POWER_LEVELS, ""));
-        boolean isJoined = member != null && member.getMembership() == Membership.JOIN;
+        PowerLevels levels = revocations.getMergedLevels(redaction);
         boolean hasLevel = levels.permitsRedaction(sender) && levels.permitsRedactionEvent(sender);
-        return (isJoined || revocations.hasSupersededRepair(redaction, EventTypes.MEMBER, sender))
+        return (revocations.keepsJoin(redaction)
+                        || revocations.hasSupersededRepair(redaction, EventTypes.MEMBER, sender))
                 && (hasLevel || revocations.hasSupersededRepair(redaction, EventTypes.POWER_LEVELS, ""))
                 && !revocations.getPromotions().hasCanceledRedactLevel(redaction);
     }

@@ -129,13 +129,15 @@ public final class RightRevocations {
     }
 
     /**
-     * Returns whether a revocation of {@code userId} is in the lineage of the current state, or its sender has neither lost the
-     * join or level for it in the merge nor a concurrent revocation in that lineage.
+     * Returns whether a revocation of {@code userId} is in the lineage of the current state, or {@link #keepsRight} holds and no
+     * concurrent revocation of its sender passes either test. That one cancels it even if it loses its own key.
      */
     public boolean isEffective(StateEvent revocation, String userId) {
         return isInCurrentLineage(revocation)
                 || (keepsRight(revocation, userId)
-                        && !hasConcurrentRevocation(room.getEvent(revocation.getPosition()), this::isInCurrentLineage));
+                        && !hasConcurrentRevocation(
+                                room.getEvent(revocation.getPosition()),
+                                other -> isInCurrentLineage(other) || keepsRight(other, revocation.getSender())));
     }
 
     private boolean keepsRight(StateEvent revocation, String userId) {
@@ -143,19 +145,25 @@ public final class RightRevocations {
             return true;
         }
         StoredEvent event = room.getEvent(revocation.getPosition());
-        StateEvent member = findNewestNonDescendant(event, EventTypes.MEMBER, revocation.getSender());
-        PowerLevels levels =
-                room.getStateGraph().getPowerLevels(findNewestNonDescendant(event, EventTypes.POWER_LEVELS, ""));
+        PowerLevels levels = getMergedLevels(event);
         long senderLevel = levels.getUserLevel(revocation.getSender());
         long requiredLevel = switch (revocation.getMembership()) {
             case BAN -> levels.getBanLevel();
             case LEAVE -> levels.getKickLevel();
             default -> levels.getRequiredLevel(EventTypes.POWER_LEVELS, true);
         };
-        return member != null
-                && member.getMembership() == Membership.JOIN
-                && senderLevel >= requiredLevel
-                && senderLevel > levels.getUserLevel(userId);
+        return keepsJoin(event) && senderLevel >= requiredLevel && senderLevel > levels.getUserLevel(userId);
+    }
+
+    /** Returns whether the sender's newest member event in the current lineage that lacks {@code event} in its past is a join. */
+    boolean keepsJoin(StoredEvent event) {
+        StateEvent member = findNewestNonDescendant(event, EventTypes.MEMBER, event.getSender());
+        return member != null && member.getMembership() == Membership.JOIN;
+    }
+
+    /** Returns the newest power levels in the current lineage that lack {@code event} in their past. */
+    PowerLevels getMergedLevels(StoredEvent event) {
+        return room.getStateGraph().getPowerLevels(findNewestNonDescendant(event, EventTypes.POWER_LEVELS, ""));
     }
 
     /**

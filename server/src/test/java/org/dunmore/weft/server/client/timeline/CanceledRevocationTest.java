@@ -77,6 +77,29 @@ class CanceledRevocationTest extends ThreeServerRoom {
         assertRedactionHolds();
     }
 
+    @Test
+    void redactionSurvivesABanWhoseSendersDemotionIsLost() {
+        promoteBystander();
+        setLevel(northAdmin, eastAdmin, 0);
+        bystander.redactEvent(room, spamId);
+        eastAdmin.setMembership(room, bystander, "ban");
+        setLevel(creator, member, 10);
+
+        assertRedactionHolds();
+    }
+
+    @Test
+    void redactionSurvivesABanWhoseSendersKickIsLost() {
+        promoteBystander();
+        northAdmin.setMembership(room, eastAdmin, "leave");
+        bystander.redactEvent(room, spamId);
+        east.wallMillis += 60_000;
+        eastAdmin.setMembership(room, bystander, "ban");
+        eastAdmin.setState(room, EventTypes.MEMBER, eastAdmin.id(), "{'membership':'join','displayname':'Admin'}");
+
+        assertRedactionHolds();
+    }
+
     private void promoteBystander() {
         setLevel(creator, bystander, 50);
         exchangeEvents();

@@ -90,6 +90,47 @@ class LapsedRevocationTest extends ThreeServerRoom {
         assertThat(getMembership(bystander)).isEqualTo(Membership.BAN);
     }
 
+    @Test
+    void banStaysCanceledAfterARepairedDemotionOfItsTarget() {
+        moderator.setMembership(room, bystander, "ban");
+        setLevel(creator, bystander, 50);
+        settleServers();
+        assertThat(getMembership(bystander)).isEqualTo(Membership.JOIN);
+
+        setLevel(northAdmin, bystander, 0);
+        west.wallMillis += 60_000;
+        setLevel(creator, member, 10);
+        settleServers();
+        assertThat(getLevel(bystander)).isZero();
+        assertBystanderStaysJoined();
+    }
+
+    @Test
+    void banStaysCanceledIfAThresholdCanceledThePromotionOfItsSender() {
+        setLevel(eastAdmin, member, 50);
+        member.setMembership(room, bystander, "ban");
+        editLevels(creator, content -> content.withObjectProperty("events").put(EventTypes.POWER_LEVELS, 100));
+        settleServers();
+
+        setLevel(creator, member, 50);
+        assertBystanderStaysJoined();
+    }
+
+    @Test
+    void banStaysCanceledIfADroppedJoinCanceledThePromotionOfItsSender() {
+        eastAdmin.setMembership(room, eastAdmin, "leave");
+        exchangeEvents();
+        creator.setState(room, EventTypes.JOIN_RULES, "", "{'join_rule':'invite'}");
+        east.wallMillis += 60_000;
+        eastAdmin.joinRoom(room);
+        setLevel(eastAdmin, member, 50);
+        member.setMembership(room, bystander, "ban");
+        settleServers();
+
+        setLevel(creator, member, 50);
+        assertBystanderStaysJoined();
+    }
+
     private void assertBystanderStaysJoined() {
         assertThat(getMembership(bystander)).as("the membership at the heal").isEqualTo(Membership.JOIN);
         settleServers();
