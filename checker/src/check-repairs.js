@@ -201,10 +201,27 @@ function createLookupBefore({ stateGraph: { table } }, event) {
 }
 
 /**
- * Whether the state before `levelsEvent` denies a revocation only for lack of a promotion whose source nobody revoked.
- * @param {Room} room @param {Revocations} revocations @param {Restriction} restriction @param {StateEvent} levelsEvent
+ * Whether the sender of `promotion` is joined and meets the threshold of power levels, under the events of the current
+ * lineages that lack it in their past.
+ * @param {Room} room @param {Lookup} currentLookup @param {StateEvent} promotion
  */
-function lostOnlyItsKey(room, revocations, restriction, levelsEvent) {
+function keepsPromotionRight(room, currentLookup, promotion) {
+  /** @type {Lookup} */
+  const lookup = (type, stateKey) =>
+    currentLookup(type, stateKey)?.skipLineage((event) => event === promotion || event.hasAncestor(promotion));
+  const levels = lookup(POWER_LEVELS, "")?.content;
+  const senderLevel = room.stateGraph.rules?.getUserLevel(promotion.replaced?.content, promotion.sender) ?? 0;
+  return (
+    lookup(MEMBER, promotion.sender)?.content.membership === "join" &&
+    senderLevel >= (levels?.events?.[POWER_LEVELS] ?? levels?.state_default ?? 50)
+  );
+}
+
+/**
+ * Whether the state before `levelsEvent` denies a revocation only for lack of a promotion that nothing canceled.
+ * @param {Room} room @param {Revocations} revocations @param {Lookup} currentLookup @param {Restriction} restriction @param {StateEvent} levelsEvent
+ */
+function lostOnlyItsKey(room, revocations, currentLookup, restriction, levelsEvent) {
   const { revocation } = restriction;
   /** @param {StateEvent | undefined} event */
   const getLevel = (event) => room.stateGraph.rules?.getUserLevel(event?.content, revocation.sender) ?? 0;
@@ -218,9 +235,11 @@ function lostOnlyItsKey(room, revocations, restriction, levelsEvent) {
   return (
     getLevel(levelsEvent.replaced) < level &&
     isRepeatable(room, lookup, restriction) &&
-    listPromotionChain(room, revocation.levelsEvent, revocation.sender, level)
-      .flatMap((promotion) => revocations.listForStateEvent(promotion))
-      .every((other) => revocation.hasAncestor(other))
+    listPromotionChain(room, revocation.levelsEvent, revocation.sender, level).every(
+      (promotion) =>
+        keepsPromotionRight(room, currentLookup, promotion) &&
+        revocations.listForStateEvent(promotion).every((other) => revocation.hasAncestor(other)),
+    )
   );
 }
 
@@ -246,14 +265,23 @@ function listLapses(room, revocations, lookup, restriction) {
     const hadRights = laterEvents.map(hadRight);
     const oldestEvent = laterEvents.at(-1);
     if (!oldestEvent || hadRights.at(-1)) return [];
-    if (oldestEvent.type === POWER_LEVELS && lostOnlyItsKey(room, revocations, restriction, oldestEvent)) return [];
+    if (oldestEvent.type === POWER_LEVELS && lostOnlyItsKey(room, revocations, lookup, restriction, oldestEvent))
+      return [];
     return laterEvents
       .filter((_, index) => !hadRights[index] && (index === 0 || hadRights[index - 1]))
-      .map(
-        (grant) =>
-          findRepairedId(room, grant) === undefined &&
-          getValue(createLookupBefore(room, grant)(revocation.type, revocation.stateKey)) > getValue(revocation),
-      );
+      .map((grant) => {
+        const repairedId = findRepairedId(room, grant);
+        const source =
+          repairedId === undefined
+            ? grant
+            : room.stateGraph.table.events
+                .slice(1)
+                .find((event) => event.id === repairedId && grant.hasAncestor(event));
+        /** @param {StateEvent} event */
+        const isLostBefore = (event) =>
+          getValue(createLookupBefore(room, event)(revocation.type, revocation.stateKey)) > getValue(revocation);
+        return source?.hasAncestor(revocation) === true && [grant, source].every(isLostBefore);
+      });
   });
 }
 

@@ -149,11 +149,14 @@ class RedactionRule {
   #isEffective(revocation, userId) {
     const isInLineage = (/** @type {StateEvent} */ event) =>
       this.#getLineage(event.type, event.stateKey).includes(event);
+    const isAuthorized = (/** @type {StateEvent} */ event, /** @type {string} */ targetId) =>
+      includesEvent(this.replica.frontier, event) && this.#keepsRight(event, targetId);
     return (
-      includesEvent(this.replica.frontier, revocation) &&
-      (isInLineage(revocation) ||
-        (this.#keepsRight(revocation, userId) &&
-          !this.possible.revocations.listForStateEvent(revocation).some(isInLineage)))
+      isInLineage(revocation) ||
+      (isAuthorized(revocation, userId) &&
+        !this.possible.revocations
+          .listForStateEvent(revocation)
+          .some((other) => isInLineage(other) || isAuthorized(other, revocation.sender)))
     );
   }
 
