@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.DefaultEventLoop;
-import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -45,7 +44,8 @@ import tools.jackson.databind.JsonNode;
 /** A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes. */
 final class ApiFixture implements TimeSource, CommitGate {
     private static final CertificateAuthority AUTHORITY = new CertificateAuthority(SigningKey.generate());
-    private static final EventLoop EVENT_LOOP = new DefaultEventLoop(new DefaultThreadFactory("api-fixture", true));
+    private static final DefaultEventLoop EVENT_LOOP =
+            new DefaultEventLoop(new DefaultThreadFactory("api-fixture", true));
 
     final String serverName;
     final MemoryStore store = new MemoryStore();
@@ -137,7 +137,9 @@ final class ApiFixture implements TimeSource, CommitGate {
         return new User(login.getString("user_id"), login.getString("access_token"));
     }
 
+    /** Reading a room changes its caches, so the caller must not race with the tasks that a request has left. */
     Room getRoom(String roomId) {
+        awaitIdleLoop();
         return rooms.findRoom(RoomId.parse(roomId));
     }
 
@@ -145,6 +147,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     void pullFrom(ApiFixture source, String roomId) {
         Room room = source.getRoom(roomId);
         runOnLoop(() -> TestPacks.copyEvents(room, room.getLength(), rooms, AUTHORITY.getTrustRoot()));
+        awaitIdleLoop();
     }
 
     String getStateContent(String roomId, String type, String stateKey) {
@@ -168,6 +171,15 @@ final class ApiFixture implements TimeSource, CommitGate {
         return CompletableFuture.completedFuture(null)
                 .thenComposeAsync(_ -> task.get(), EVENT_LOOP)
                 .orTimeout(60, TimeUnit.SECONDS);
+    }
+
+    /** Waits until the event loop has no queued task. Returns at once on the event loop. */
+    private static void awaitIdleLoop() {
+        boolean isIdle = EVENT_LOOP.inEventLoop();
+        while (!isIdle) {
+            isIdle = CompletableFuture.supplyAsync(() -> EVENT_LOOP.pendingTasks() == 0, EVENT_LOOP)
+                    .join();
+        }
     }
 
     static void runOnLoop(Runnable task) {
