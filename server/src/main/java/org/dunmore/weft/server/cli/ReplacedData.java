@@ -5,12 +5,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.media.ErasedFiles;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.timeline.LostJoins;
@@ -82,8 +85,10 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         if (relation == Relation.PREDECESSOR) {
             return formatWarning("the previous data is older than the backup");
         }
+        Set<MediaId> backupUploadIds = Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig));
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
         addUnlistedUploads();
+        removeErasedUploads(source, backupUploadIds);
         recordLostJoins(source);
         if (!continues) {
             mergeMemberships(source, unconfirmedUserIds);
@@ -96,6 +101,23 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                 ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
                 : formatWarning("accounts, logins, tokens, revocations and uploads are kept from the previous data, but"
                         + " that may itself have lost changes");
+    }
+
+    /** An upload that the backup lacks has either followed the backup, or was erased before it. */
+    private void removeErasedUploads(KeyValueStore source, Set<MediaId> backupUploadIds) {
+        try {
+            List<MediaId> addedIds = MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig).stream()
+                    .filter(id -> !backupUploadIds.contains(id))
+                    .toList();
+            List<MediaId> erasedIds = ErasedFiles.listErasedIds(
+                    addedIds, source, () -> loadRooms(source), () -> loadRooms(new OverlayStore(restored)));
+            restored.applyWrites(target -> MediaDirectory.removeUploadEntries(erasedIds, target, mediaConfig));
+        } catch (RuntimeException e) {
+            LOG.warn(
+                    "cannot read the rooms in {}; its uploads are kept even if the backup has erased them",
+                    directory,
+                    e);
+        }
     }
 
     private void mergeMemberships(KeyValueStore source, List<String> unconfirmedUserIds) {

@@ -102,11 +102,20 @@ public record MediaDirectory(Path dataDirectory) {
 
     /** Returns the uploads that {@code store} lists and this directory lacks. */
     public List<MediaId> listMissingUploads(KeyValueStore store, MediaConfig config) {
+        return listEntryIds(store, config).stream()
+                .filter(id -> !Files.exists(getUploads().resolve(id.text())))
+                .toList();
+    }
+
+    public static List<MediaId> listEntryIds(KeyValueStore store, MediaConfig config) {
         return new UploadLedger(store, config)
                 .listEntries(null, Integer.MAX_VALUE).stream()
                         .map(UploadLedger.Entry::id)
-                        .filter(id -> !Files.exists(getUploads().resolve(id.text())))
                         .toList();
+    }
+
+    public static void removeUploadEntries(List<MediaId> ids, KeyValueStore store, MediaConfig config) {
+        ids.forEach(new UploadLedger(store, config)::removeEntry);
     }
 
     /** Adds to {@code target} the uploads that only {@code source} lists. */

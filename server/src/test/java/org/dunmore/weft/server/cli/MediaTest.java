@@ -300,6 +300,62 @@ class MediaTest extends FederationFixture {
         assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreOverOlderDataRevivesNoErasedUpload(boolean isDiverged) throws Exception {
+        String erasedUri = uploadFile(alice, CONTENT);
+        String citedAgainUri = uploadFile(alice, CONTENT);
+        List<String> eventIds = List.of(citeFile(alice, roomId, erasedUri), citeFile(alice, roomId, citedAgainUri));
+        runOn("north", "backup", directory.resolve("older"));
+        eventIds.forEach(this::redactEvent);
+        waitUntil(
+                () -> Stream.of(erasedUri, citedAgainUri).noneMatch(uri -> Files.exists(getUploadPath("north", uri))));
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("north");
+        if (isDiverged) {
+            DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        }
+        runOn("north", "restore", directory.resolve("older"));
+        federation.startServer("north");
+        citeFile(alice, roomId, citedAgainUri);
+        String uncitedUri = uploadFile(alice, CONTENT);
+        federation.stopServer("north");
+
+        assertThat(runOn("north", "restore", directory.resolve("backup"))).doesNotContain("missing");
+
+        assertThat(listFiles("north"))
+                .containsExactlyInAnyOrder(getUploadPath("north", citedAgainUri), getUploadPath("north", uncitedUri));
+    }
+
+    @Test
+    @ExpectedToFail("the replaced data has erased the citation, so its upload counts as a later one")
+    void restoreKeepsADeferredDeletionOfTheReplacedData() throws Exception {
+        addSouth();
+        federation.addServer("west");
+        TrainingRun.joinRoom(federation.registerUser("west", "carol"), TrainingRun.createRoom(alice, "other"), "north");
+        String uri = uploadFile(alice, CONTENT);
+        String eventId = citeFile(alice, roomId, uri);
+        runOn("north", "backup", directory.resolve("older"));
+        redactEvent(eventId);
+        waitUntil(() -> !Files.exists(getUploadPath("north", uri)));
+        awaitEqualRooms();
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("west");
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("older"));
+        federation.startServer("north");
+        waitUntil(() -> runOn("north", "erase").contains("may cite it"));
+        federation.stopServer("north");
+
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        Path path = getUploadPath("north", uri);
+        assertThat(runOn("north", "erase")).contains("may cite it: the file " + path.getFileName());
+        federation.startServer("west");
+        waitUntil(() -> !Files.exists(path));
+    }
+
     @Test
     void recoveryDefersOnlyTheDeletionOfOlderUploadsAndEraseNamesThem() throws Exception {
         addSouth();
