@@ -39,7 +39,7 @@ class AdminProxyTest extends FederationFixture {
     }
 
     @Test
-    void backupListsNoFileThatIsErasedAfterItsCheckpoint() throws Exception {
+    void backupHoldsAListedFileThatIsErasedAfterItsCheckpoint() throws Exception {
         createBackupDuringAnErasure();
 
         Path backup = directory.resolve("first");

@@ -22,6 +22,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.StrippedState;
+import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -60,9 +61,15 @@ class ReactivationTest {
     private volatile boolean isReactivating;
 
     private volatile boolean isLossSuspected;
+    private volatile List<String> uncomparedServerNames = List.of();
 
     ReactivationTest() {
         south.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public RecoveryStatus getStatus() {
+                return new RecoveryStatus(null, false, 0, 0, uncomparedServerNames);
+            }
+
             @Override
             public boolean isLossSuspected() {
                 return isLossSuspected;
@@ -251,9 +258,48 @@ class ReactivationTest {
         });
     }
 
+    @Test
+    void lostInviteOfAFollowedRoomIsEndedAfterTheRecoveryTimesOut() {
+        uncomparedServerNames = List.of("north.test");
+
+        assertLateInviteIsEnded(createRoom("private_chat"), () -> toggleNurse(2));
+    }
+
+    @Test
+    void lostInviteIsEndedInARoomThatIsJoinedAfterTheReactivation() {
+        String roomId = createUnfollowedRoom();
+        owner.changeMembership(roomId, "invite", "@moderator:south.test").assertOk();
+        exchangeEvents();
+
+        assertLateInviteIsEnded(roomId, () -> {
+            toggleNurse(2);
+            isRecovering = false;
+            startServer(south.store);
+            getModerator().joinRoom(roomId).assertOk();
+        });
+    }
+
+    @Test
+    @ExpectedToFail("only its timestamp shows that a lost invite precedes the reactivation")
+    void lostInviteWithAFastClockIsEnded() {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        north.nowMillis += 600_000;
+        owner.changeMembership(roomId, "invite", NURSE_ID).assertOk();
+        restoreBackup(backup);
+        toggleNurse(2);
+
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
     /** A recovery fetches no room in which the server has only an invite. */
     private void assertLateInviteIsEnded(Runnable changeHolder) {
-        String roomId = createRoom("private_chat");
+        assertLateInviteIsEnded(createUnfollowedRoom(), changeHolder);
+    }
+
+    private void assertLateInviteIsEnded(String roomId, Runnable changeHolder) {
         MemoryStore backup = createBackup();
         inviteNurse(roomId);
         restoreBackup(backup);
@@ -306,9 +352,54 @@ class ReactivationTest {
     }
 
     @Test
-    @ExpectedToFail("South receives the same as in lostInviteThatArrivesAfterTheRecoveryIsEnded")
     void inviteWithASlowClockIsKeptAfterTheRecovery() {
+        assertInviteWithASlowClockIsKept(true);
+    }
+
+    @Test
+    @ExpectedToFail("during a recovery only the timestamp tells a new invite from a lost one")
+    void inviteWithASlowClockIsKeptDuringTheRecovery() {
+        assertInviteWithASlowClockIsKept(false);
+    }
+
+    private void assertInviteWithASlowClockIsKept(boolean hasRecoveryEnded) {
+        String roomId = createRoom("private_chat");
+        south.nowMillis += 600_000;
+        restoreBackup(createBackup());
+        deactivateNurse();
+        reactivateNurse();
+        if (hasRecoveryEnded) {
+            healAndSweep();
+        }
+
+        inviteNurse(roomId);
+        healAndSweep();
+
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("South receives the same as in lostInviteThatArrivesAfterTheRecoveryIsEnded")
+    void inviteWithASlowClockIsKeptInAnUnfollowedRoom() {
         String roomId = inviteWithASlowClock(true);
+
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    @Test
+    @ExpectedToFail("only a decline exempts a repeated invite, and the decline waits for the recovery")
+    void repeatedInviteWithASlowClockIsKeptDuringTheRecovery() {
+        String roomId = createRoom("private_chat");
+        south.nowMillis += 600_000;
+        restoreBackup(createBackup());
+        toggleNurse(2);
+        inviteNurse(roomId);
+        startServer(south.store);
+        exchangeEvents();
+
+        owner.post("/rooms/" + roomId + "/invite", "{'user_id':'%s','reason':'again'}".formatted(NURSE_ID))
+                .assertOk();
+        exchangeEvents();
 
         getNurse().joinRoom(roomId).assertOk();
     }
@@ -332,7 +423,7 @@ class ReactivationTest {
     }
 
     private String inviteWithASlowClock(boolean isRestored) {
-        String roomId = createRoom("private_chat");
+        String roomId = createUnfollowedRoom();
         south.nowMillis += 600_000;
         if (isRestored) {
             restoreBackup(createBackup());
@@ -887,6 +978,13 @@ class ReactivationTest {
         roomIds.add(roomId);
         south.pullFrom(north, roomId);
         getModerator().joinRoom(roomId).assertOk();
+        exchangeEvents();
+        return roomId;
+    }
+
+    private String createUnfollowedRoom() {
+        String roomId = createRoom("private_chat");
+        getModerator().post("/rooms/" + roomId + "/leave", "{}").assertOk();
         exchangeEvents();
         return roomId;
     }

@@ -257,6 +257,29 @@ class RegistrationTest {
         assertReturnedJoinLocksNothing(snapshot, server, user, roomId);
     }
 
+    @Test
+    void returnedJoinThatPrecedesASuspectedLossLocksNothing() {
+        User user = server.registerUser("doctor");
+        MemoryStore backup = ApiFixture.copyStore(server.store, new MemoryStore());
+        String roomId = user.createRoom("{}");
+        registerBeforeSuspectedLoss(server, "nurse");
+
+        ApiFixture.runOnLoop(() -> Accounts.copyCredentials(server.store, backup));
+
+        assertReturnedJoinLocksNothing(backup, server, user, roomId);
+    }
+
+    @Test
+    void restoreOverAContinuationKeepsTheMarkOfARegistration() {
+        assertAccountIsLockedDespiteASlowClock(wiped -> {
+            User stranger = registerBeforeFirstContact(wiped, "doctor");
+            registerBeforeSuspectedLoss(wiped, "nurse");
+            MemoryStore replaced = ApiFixture.copyStore(wiped.store, new MemoryStore());
+            ApiFixture.runOnLoop(() -> Accounts.copyCredentials(replaced, wiped.store));
+            return stranger;
+        });
+    }
+
     private void assertReturnedJoinLocksNothing(MemoryStore backup, ApiFixture writer, User user, String roomId) {
         ApiFixture restored = new ApiFixture(server, backup);
 

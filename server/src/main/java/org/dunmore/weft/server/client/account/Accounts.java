@@ -53,6 +53,9 @@ public final class Accounts {
 
     private static final int LOSS_CHECK_MILLIS = 500;
 
+    /** Far below the limit of all kept events, so that a flood of invites evicts no kept join. */
+    private static final int MAX_KEPT_INVITE_COUNT = 256;
+
     /** When a client registered the account. Absent once the operator has chosen the account's holder. */
     private static final String REGISTRATION_MILLIS = "registration_ts";
 
@@ -61,6 +64,9 @@ public final class Accounts {
 
     /** Set if the registration may follow a data loss. Every later own member event then repeats that time. */
     private static final String MARKS_EVENTS = "marks_events";
+
+    /** The value of {@link #MARKS_EVENTS} if it was set after the registration, so that earlier own events lack that time. */
+    private static final String LATE_MARK = "late";
 
     /** Marks a password that data format 6 or later has set, so one that is newer than that of any format 5 backup. */
     private static final String PASSWORD_FORMAT = "password_format";
@@ -111,8 +117,8 @@ public final class Accounts {
             return;
         }
         accounts.list().stream()
-                .filter(account -> account.has(REGISTRATION_MILLIS))
-                .forEach(account -> storeAccount(account.put(MARKS_EVENTS, true), null));
+                .filter(account -> account.has(REGISTRATION_MILLIS) && !account.has(MARKS_EVENTS))
+                .forEach(account -> storeAccount(account.put(MARKS_EVENTS, LATE_MARK), null));
     }
 
     /**
@@ -252,9 +258,14 @@ public final class Accounts {
 
     /** Clears {@link #MARKS_EVENTS} in a restored store, because later data may have written a holder's events without it. */
     public static void clearEventMarking(KeyValueStore store) {
+        clearEventMarking(store, _ -> true);
+    }
+
+    private static void clearEventMarking(KeyValueStore store, Predicate<JsonNode> markFilter) {
         JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
         for (ObjectNode account : accounts.list()) {
-            if (account.remove(MARKS_EVENTS) != null) {
+            JsonNode mark = account.remove(MARKS_EVENTS);
+            if (mark != null && markFilter.test(mark)) {
                 accounts.put(account, account.get("user_id").stringValue());
             }
         }
@@ -268,6 +279,9 @@ public final class Accounts {
             keys.forEach(target::delete);
             source.copyPrefix(table.createKey(), target);
         }
+        // The events that precede a late mark may be missing in target, and would lock their own account on their
+        // return.
+        clearEventMarking(target, mark -> mark.asString().equals(LATE_MARK));
         // A device's number identifies its transactions, so none may be issued twice.
         new Counter(target, Devices.COUNTER_NAME).raiseValue(new Counter(source, Devices.COUNTER_NAME).getValue());
     }
@@ -445,6 +459,22 @@ public final class Accounts {
     /** Records that the member events {@code eventIds} stay ended after a reactivation of {@code userId}. */
     public void recordEndedEvents(String userId, Collection<EventId> eventIds) {
         updateDeactivations(userId, known -> known.appendEndedEvents(eventIds));
+    }
+
+    /** Returns whether {@code userId} is reactivated, and {@code timestamp} is before the account's loss cutoff. */
+    public boolean precedesLossCutoff(String userId, long timestamp) {
+        Deactivations deactivations = deactivationsByUser.get(userId);
+        return deactivations != null && deactivations.isActive() && timestamp < deactivations.lossCutoffMillis();
+    }
+
+    /** Exempts the invite {@code eventId} from the loss cutoff, unless {@link #MAX_KEPT_INVITE_COUNT} events are kept. */
+    public void recordKeptInvite(String userId, EventId eventId) {
+        if (Objects.requireNonNull(deactivationsByUser.get(userId))
+                        .keptEventIds()
+                        .size()
+                < MAX_KEPT_INVITE_COUNT) {
+            updateDeactivations(userId, known -> known.appendKeptEvents(List.of(eventId)));
+        }
     }
 
     /** Lowers a loss cutoff that is in the future after a backward clock step, because it would end new memberships. */

@@ -18,7 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param ids the IDs of the latest deactivations, oldest first
  * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
- * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost it
+ * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost
+ *     it, and the invites that follow the reactivation although their timestamps precede the loss cutoff
  * @param lossCutoffMillis the time of the last deactivation or reactivation on data that may have lacked events, or 0.
  *     It ends the earlier invites and erased joins, which no reactivation could record
  * @param isActive whether a reactivation has followed the last deactivation
