@@ -15,7 +15,7 @@ import org.dunmore.weft.core.auth.StateChange;
 final class KeyWinners {
     static final Comparator<StateEvent> HEAD_ORDER =
             Comparator.comparingInt(KeyWinners::getStrength).thenComparing(EventOrder::compareTimestampAndId);
-    private static final Comparator<RankedEvent> RANK_ORDER = Comparator.comparingLong(RankedEvent::rank)
+    static final Comparator<RankedEvent> RANK_ORDER = Comparator.comparingLong(RankedEvent::rank)
             .thenComparingInt(ranked -> -ranked.getDepth())
             .thenComparing(RankedEvent::hasDemotion)
             .thenComparing(RankedEvent::event, EventOrder::compareTimestampAndId)
@@ -26,7 +26,7 @@ final class KeyWinners {
     private final WrittenEvents heads;
     private final WorkCounter work;
 
-    private record RankedEvent(StateEvent event, long rank, boolean hasDemotion) {
+    record RankedEvent(StateEvent event, long rank, boolean hasDemotion) {
         /** Deeper power levels of the same rank must not reverse a conflict, or a user could restore their lost promotion. */
         int getDepth() {
             return event.change.kind() == StateChange.Kind.POWER_LEVELS ? event.lineageLength : 0;
@@ -78,14 +78,18 @@ final class KeyWinners {
         for (int index : candidates) {
             while (index != NONE && graph.getEvent(index).lineageLength > sharedLength && visited.add(index)) {
                 StateEvent event = graph.getEvent(index);
-                boolean hasDemotion = Restrictions.listLevelChanges(event, work).stream()
-                        .anyMatch(change -> Restrictions.isDemotion(event, change));
-                events.add(new RankedEvent(event, verdicts.findRank(event), hasDemotion));
+                events.add(rankEvent(event, verdicts, work));
                 index = verdicts.skipCanceledEvents(AuthGraph.getIndex(event.getReplacedEvent()));
             }
         }
         work.addOperations(events.size(), 300);
         return events;
+    }
+
+    static RankedEvent rankEvent(StateEvent event, Verdicts verdicts, WorkCounter work) {
+        boolean hasDemotion = Restrictions.listLevelChanges(event, work).stream()
+                .anyMatch(change -> Restrictions.isDemotion(event, change));
+        return new RankedEvent(event, verdicts.findRank(event), hasDemotion);
     }
 
     private int selectByRank(List<RankedEvent> events) {

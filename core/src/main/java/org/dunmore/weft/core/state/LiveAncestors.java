@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /**
@@ -25,6 +26,7 @@ final class LiveAncestors {
     private final CausalOrder causalOrder;
     private final Verdicts verdicts;
     private final WorkCounter work;
+    private final LevelBranches levelBranches;
 
     /** By key index: the live events among the first {@link #indexedSlotCount} of the region. */
     private final Int2ObjectMap<ValuedEventSet> eventsByKey = new Int2ObjectOpenHashMap<>(0);
@@ -37,6 +39,7 @@ final class LiveAncestors {
         this.causalOrder = causalOrder;
         this.verdicts = verdicts;
         this.work = work;
+        levelBranches = new LevelBranches(verdicts, work);
     }
 
     /** Returns an event index, NONE or AMBIGUOUS. The sweep must have decided all events before {@code slot}. */
@@ -59,12 +62,19 @@ final class LiveAncestors {
         if (fallback != NONE && heads.stream().noneMatch(head -> causalOrder.isAncestor(fallback, head.index))) {
             heads.add(graph.getEvent(fallback));
         }
-        Comparator<StateEvent> order = graph.getEvent(authIndex).getMembership() == Membership.NONE
-                ? Comparator.comparingLong(verdicts::findRank).thenComparing(KeyWinners.HEAD_ORDER)
-                : KeyWinners.HEAD_ORDER;
+        Comparator<StateEvent> order = selectHeadOrder(graph.getEvent(authIndex));
         return heads.size() > MAX_HEADS
                 ? AMBIGUOUS
                 : AuthGraph.getIndex(heads.stream().max(order).orElse(null));
+    }
+
+    private Comparator<StateEvent> selectHeadOrder(StateEvent authEvent) {
+        if (authEvent.change.kind() == StateChange.Kind.POWER_LEVELS) {
+            return levelBranches::compareBranches;
+        }
+        return authEvent.getMembership() == Membership.NONE
+                ? Comparator.comparingLong(verdicts::findRank).thenComparing(KeyWinners.HEAD_ORDER)
+                : KeyWinners.HEAD_ORDER;
     }
 
     /**

@@ -203,6 +203,19 @@ class LostLevelsTest {
     }
 
     @Test
+    void lostLevelsReplaceNoCanceledLevels() {
+        int first = setLevels(base, PEER, "{}");
+        int promoted = setLevels(base, ADMIN, PROMOTION);
+        int lost = setLevels(first, PEER, "{'kick':40}");
+        int canceled = setLevels(promoted, MODERATOR, "{'users':{'@user:east':50,'@new:west':10}}");
+        int topic = setTopic(room.mergeBranches(lost, canceled), USER);
+        RoomState state = resolveBranches(topic, banUser(base, CREATOR, MODERATOR));
+
+        assertThat(state.getPowerLevels().getUserLevel(USER)).isEqualTo(50);
+        assertThat(state.get(TOPIC, "")).isNotNull();
+    }
+
+    @Test
     void keepsABanThatNeedsNoLostLevels() {
         int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
         int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));

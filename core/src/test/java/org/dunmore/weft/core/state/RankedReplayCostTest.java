@@ -68,6 +68,18 @@ class RankedReplayCostTest {
     }
 
     @Test
+    void resolvesReplacementsBetweenLongBranchesOfLevels() {
+        int lost = appendChain(_ -> setLevels(CREATOR, 1_000_000, 0));
+        int winner = appendChain(_ -> setLevels(CREATOR, 1_000_000, 50));
+        room.mergeBranches(lost, setLevels(MODERATOR, 1_000_000, 50));
+        int changed = appendChain(room.frontier, _ -> setTopic(USER));
+        room.frontier = winner;
+        int banned = room.setMembership(CREATOR, MODERATOR, "ban");
+
+        assertThat(resolveBranches(changed, banned).get("m.room.topic", "")).isNotNull();
+    }
+
+    @Test
     void resolvesJoinRulesAgainstJoins() {
         int closed = appendChain(i -> room.setJoinRule(i % 2 == 0 ? "public" : "invite"));
 
