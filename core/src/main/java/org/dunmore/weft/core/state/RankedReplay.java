@@ -22,6 +22,9 @@ final class RankedReplay {
     /** Keeps the sweeps few, however many ranks there are. The last round takes all pending events. */
     private static final int MAX_ROUNDS = 8;
 
+    /** Limits the trials with active events in a round. The second decides a cycle of which a kept sweep canceled a part. */
+    private static final int MAX_ACTIVE_TRIALS = 2;
+
     private final AuthGraph graph;
     private final ReplayRegion region;
     private final CausalOrder causalOrder;
@@ -76,19 +79,26 @@ final class RankedReplay {
 
     private Verdicts replayRound(Verdicts before, BitSet pending, long roundRank, long minRank) {
         BitSet batch = before.selectLiveEvents(pending, minRank);
-        Verdicts trial = new Sweep(before, batch, batch, roundRank).sweepRegion();
-        BitSet survivors = trial.selectLiveEvents(batch, minRank);
-        makeEffective(survivors);
-        if (survivors.equals(batch)) {
-            return trial;
-        }
-        Verdicts verdicts = applyEffectiveEvents(before, roundRank);
-        BitSet remainder = selectRemainder(verdicts, batch, minRank);
-        if (remainder.isEmpty()) {
-            return verdicts;
+        Verdicts verdicts = before;
+        BitSet remainder = batch;
+        for (int trialCount = 0; trialCount < MAX_ACTIVE_TRIALS; trialCount++) {
+            Verdicts trial = new Sweep(verdicts, remainder, remainder, roundRank).sweepRegion();
+            makeEffective(trial.selectLiveEvents(remainder, minRank));
+            BitSet undecided = selectRemainder(verdicts, batch, minRank);
+            if (undecided.isEmpty()) {
+                return trial;
+            }
+            verdicts = applyEffectiveEvents(verdicts, roundRank);
+            remainder = selectRemainder(verdicts, batch, minRank);
+            if (remainder.isEmpty()) {
+                return verdicts;
+            }
+            if (remainder.equals(undecided)) {
+                break;
+            }
         }
         // A fork under lost levels may have canceled its witness in the first trial. It cancels none in this one.
-        trial = new Sweep(verdicts, remainder, new BitSet(), roundRank).sweepRegion();
+        Verdicts trial = new Sweep(verdicts, remainder, new BitSet(), roundRank).sweepRegion();
         makeEffective(trial.selectLiveEvents(remainder, minRank));
         verdicts = applyEffectiveEvents(verdicts, roundRank);
         remainder = selectRemainder(verdicts, batch, minRank);

@@ -216,6 +216,18 @@ class LostLevelsTest {
     }
 
     @Test
+    void canceledBanProtectsNoOtherBanOfItsSender() {
+        int shared = room.setMembership(DEPUTY, DEPUTY, "join");
+        int lost = setLevels(shared, PEER, "{'users':{'@user:east':100}}");
+        int banned = banUser(setLevels(shared, ADMIN, "{'users':{'@deputy:east':100}}"), DEPUTY, USER);
+        RoomState state = resolveBranches(banned, banUser(banUser(lost, USER, DEPUTY), USER, TARGET));
+
+        assertThat(state.getMembership(USER)).isEqualTo(Membership.BAN);
+        assertThat(state.getMembership(DEPUTY)).isEqualTo(Membership.JOIN);
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
     void keepsABanThatNeedsNoLostLevels() {
         int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
         int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));
