@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether an event ignores a witness of the loss of its power levels, in one sweep (docs/resolution.md). */
 final class LevelWitnesses {
@@ -30,6 +31,7 @@ final class LevelWitnesses {
     /** By element of {@link #wordIndexes}, then by binary digit: for 64 events, the number of witnesses that follow each. */
     private long[][] countDigits = new long[0][];
 
+    /** @param initialWinner power levels whose lineage counts like that of {@code winner} for the levels of a witness */
     LevelWitnesses(
             AuthGraph graph,
             ReplayRegion region,
@@ -37,6 +39,7 @@ final class LevelWitnesses {
             Verdicts verdicts,
             BitSet candidates,
             StateEvent winner,
+            @Nullable StateEvent initialWinner,
             long roundRank,
             WorkCounter work) {
         this.graph = graph;
@@ -49,7 +52,7 @@ final class LevelWitnesses {
         witnessIndexes = candidates.stream()
                 .filter(slot -> verdicts.getRank(slot) >= roundRank)
                 .map(region::getIndex)
-                .filter(index -> getLevelsIndex(index) != NONE && !isLost(getLevelsIndex(index)))
+                .filter(index -> citesLineage(index, winner) || citesLineage(index, initialWinner))
                 .toArray();
     }
 
@@ -129,6 +132,11 @@ final class LevelWitnesses {
 
     private int getLevelsIndex(int index) {
         return graph.getAuthIndex(index, POWER_LEVELS_ROLE);
+    }
+
+    private boolean citesLineage(int index, @Nullable StateEvent newestLevels) {
+        StateEvent levels = graph.findEvent(getLevelsIndex(index));
+        return levels != null && newestLevels != null && newestLevels.hasInLineage(levels);
     }
 
     private boolean isLost(int levelsIndex) {

@@ -152,12 +152,18 @@ final class RankedReplay {
         }
 
         Verdicts sweepRegion() {
+            boolean hasLevels = hasEventWithKey(admitted, StateKeyTable.POWER_LEVELS_INDEX);
+            // An undecided active event may be a fork that cancels the levels of its witness, and so changes the
+            // winner.
+            int initialWinner = hasLevels && !active.equals(effective)
+                    ? winnerSelector.selectWinner(StateKeyTable.POWER_LEVELS_INDEX, verdicts)
+                    : NONE;
             findConflicts(subject -> subject == Subject.SENDER_LEVEL, this::visitRank)
                     .forEach(slot -> verdicts.lowerRank(slot, Restrictions.computeNeed(region.getEvent(slot))));
             findConflicts(_ -> true, this::visitUses).forEach(verdicts.canceled::set);
             int loweringCount = verdicts.loweringCount;
-            if (hasEventWithKey(admitted, StateKeyTable.POWER_LEVELS_INDEX)) {
-                applyWinningLevels();
+            if (hasLevels) {
+                applyWinningLevels(graph.findEvent(initialWinner));
             }
             authorizeEvents();
             if (verdicts.loweringCount > loweringCount) {
@@ -192,7 +198,7 @@ final class RankedReplay {
         }
 
         /** Ends the rights that no change revokes, such as those from power levels that lost their key. */
-        private void applyWinningLevels() {
+        private void applyWinningLevels(@Nullable StateEvent initialWinner) {
             int winner = winnerSelector.selectWinner(StateKeyTable.POWER_LEVELS_INDEX, verdicts);
             if (region.findSlot(winner) == NONE) {
                 return;
@@ -200,7 +206,15 @@ final class RankedReplay {
             LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, admitted, winner, work);
             // Also canceled events: one under lost levels may itself have canceled its witness in this sweep.
             LevelWitnesses witnesses = new LevelWitnesses(
-                    graph, region, causalOrder, verdicts, admitted, graph.getEvent(winner), roundRank, work);
+                    graph,
+                    region,
+                    causalOrder,
+                    verdicts,
+                    admitted,
+                    graph.getEvent(winner),
+                    initialWinner,
+                    roundRank,
+                    work);
             for (int slot = 0; slot < region.size(); slot++) {
                 if (verdicts.canceled.get(slot) || verdicts.getRank(slot) > roundRank) {
                     continue;

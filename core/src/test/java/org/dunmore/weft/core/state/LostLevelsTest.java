@@ -228,6 +228,20 @@ class LostLevelsTest {
     }
 
     @Test
+    void forkCancelsNoLevelsOfItsWitness() {
+        int shared = room.setMembership(DEPUTY, DEPUTY, "join");
+        int lost = setLevels(shared, PEER, "{'users':{'@user:east':100}}");
+        String levels = "{'users':{'@deputy:east':100}}";
+        int promoted = setLevels(shared, ADMIN, levels);
+        int sibling = setLevels(promoted, ADMIN, levels);
+        int winner = setLevels(promoted, DEPUTY, levels);
+        int witness = setLevels(room.mergeBranches(lost, sibling, winner), ADMIN, levels);
+        RoomState state = resolveBranches(witness, banUser(banUser(lost, USER, DEPUTY), USER, TARGET));
+
+        assertThat(state.getMembership(TARGET)).isEqualTo(Membership.JOIN);
+    }
+
+    @Test
     void keepsABanThatNeedsNoLostLevels() {
         int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
         int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));
