@@ -292,6 +292,7 @@ export class RankedReplay {
     );
     const heads = listHeads([oldestCanceled.replaced ?? [], ancestors].flat());
     if (heads.length > MAX_HEADS) return null;
+    if (heads.length > 0 && hasEmptyKey(authEvent, POWER_LEVELS)) return this.#selectByRank(heads);
     return selectGreatest(heads, authEvent.type === MEMBER ? getStrength : (other) => this.#getRank(other));
   }
 
@@ -305,10 +306,13 @@ export class RankedReplay {
     ].flatMap((event) => this.#findFirstLive(event) ?? []);
     const [first] = candidates;
     if (first === undefined) return undefined;
-    const isLevels = hasEmptyKey(first, POWER_LEVELS);
-    if (!isLevels && !hasEmptyKey(first, JOIN_RULES) && first.type !== SEAL) {
-      return selectGreatest(listHeads(candidates), getStrength);
-    }
+    const isRanked = hasEmptyKey(first, POWER_LEVELS) || hasEmptyKey(first, JOIN_RULES) || first.type === SEAL;
+    return isRanked ? this.#selectByRank(candidates) : selectGreatest(listHeads(candidates), getStrength);
+  }
+
+  /** The winner of the power levels, the join rules or a seal. @param {StateEvent[]} candidates At least one. */
+  #selectByRank(candidates) {
+    const isLevels = hasEmptyKey(candidates[0], POWER_LEVELS);
     /** @param {StateEvent} event */
     const countDemotion = (event) => Number(this.restrictions.hasDemotion(event));
     return this.#listLiveLineage(...candidates)
