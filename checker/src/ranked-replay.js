@@ -101,20 +101,28 @@ export class RankedReplay {
     const isStanding = (event) => this.#isLive(event) && (takesAll || this.#getRank(event) === roundRank);
     const batch = pending.filter(isStanding);
     const listRemainder = () => batch.filter((event) => isStanding(event) && !this.#effective.has(event));
-    /** Of `candidates`, those that stand after `runTrial` become effective. @param {StateEvent[]} candidates @param {() => void} runTrial */
-    const settleEvents = (candidates, runTrial) => {
+    /**
+     * Those of `candidates` that stand after a trial sweep become effective. Returns how many do not.
+     * @param {StateEvent[]} candidates @param {boolean} areActive Otherwise they are only admitted.
+     */
+    const settleEvents = (candidates, areActive) => {
       const [canceled, ranks] = [new Set(this.#canceled), new Map(this.#ranks)];
-      runTrial();
+      this.#runSweep(roundRank, areActive ? candidates : [], candidates);
       const survivors = candidates.filter(isStanding);
       for (const event of survivors) this.#effective.add(event);
-      if (candidates === batch && survivors.length === batch.length) return;
+      if (areActive && survivors.length === candidates.length) return 0;
       [this.#canceled, this.#ranks] = [canceled, ranks];
       this.#runSweep(roundRank);
+      return candidates.length - survivors.length;
     };
-    settleEvents(batch, () => this.#runSweep(roundRank, batch));
-    const remainder = listRemainder();
+    const unsettledCount = settleEvents(batch, true);
+    let remainder = listRemainder();
+    if (remainder.length > 0 && remainder.length < unsettledCount) {
+      settleEvents(remainder, true);
+      remainder = listRemainder();
+    }
     if (remainder.length === 0) return;
-    settleEvents(remainder, () => this.#runSweep(roundRank, [], remainder));
+    settleEvents(remainder, false);
     const lastEvents = listRemainder();
     for (const event of lastEvents) this.#effective.add(event);
     if (lastEvents.length > 0) this.#runSweep(roundRank);
