@@ -132,6 +132,8 @@ export class RankedReplay {
   #runSweep(roundRank, alsoActive = [], alsoAdmitted = []) {
     const { restrictions } = this;
     const active = new Set([...this.#effective, ...alsoActive]);
+    const initialWinner =
+      alsoActive.length > 0 ? this.#findWinner(this.table.getKeyIndex(POWER_LEVELS, "")) : undefined;
     const listLevels = restrictions.indexLevels([...active].filter((event) => hasEmptyKey(event, POWER_LEVELS)));
     /** @type {Map<string, StateEvent[]>} */
     const removalsByTarget = new Map();
@@ -161,7 +163,7 @@ export class RankedReplay {
       }
     }
 
-    this.#applyWinningLevels(new Set([...active, ...alsoAdmitted]), roundRank);
+    this.#applyWinningLevels(new Set([...active, ...alsoAdmitted]), roundRank, initialWinner);
     this.#authorizeEvents(active, roundRank);
     const canceledCount = this.#canceled.size;
     for (const event of this.region) if (this.#isLive(event) && isRestricted(event)) this.#cancelEvent(event);
@@ -185,14 +187,21 @@ export class RankedReplay {
     return this.#listLiveLineage(this.#findWinner(keyIndex)).filter((event) => eventsInRegion.has(event));
   }
 
-  /** Step 4 of a sweep. @param {Set<StateEvent>} admitted @param {number} roundRank */
-  #applyWinningLevels(admitted, roundRank) {
+  /**
+   * Step 4 of a sweep.
+   * @param {Set<StateEvent>} admitted @param {number} roundRank
+   * @param {StateEvent | undefined} initialWinner The power levels' winner before a sweep of a round's step 1.
+   */
+  #applyWinningLevels(admitted, roundRank, initialWinner) {
     const winner = this.#findWinner(this.table.getKeyIndex(POWER_LEVELS, ""));
     const levelList = this.#listWinningLineage(POWER_LEVELS);
     /** @param {StateEvent | undefined} event */
     const isWinning = (event) => event !== undefined && winner?.hasInLineage(event) === true;
     const witnesses = [...admitted].filter(
-      (event) => this.#getRank(event) >= roundRank && isWinning(event.levelsEvent),
+      (event) =>
+        this.#getRank(event) >= roundRank &&
+        (isWinning(event.levelsEvent) ||
+          (event.levelsEvent !== undefined && initialWinner?.hasInLineage(event.levelsEvent) === true)),
     );
     for (const event of this.region) {
       if (!this.#isLive(event) || this.#getRank(event) > roundRank) continue;
