@@ -242,6 +242,26 @@ class LostLevelsTest {
     }
 
     @Test
+    @ExpectedToFail("the last step of a round makes a cycle effective, also an event whose join that step cancels")
+    void levelsInACycleNeedTheJoinOfTheirSender() {
+        room.setJoinRule("invite");
+        int shared = room.frontier;
+        room.setMembership(ADMIN, DEPUTY, "leave");
+        setJoinRule(room.frontier, ADMIN, "public");
+        int lost = setLevels(room.frontier, ADMIN, "{'users':{'@user:east':100}}");
+        int winner = setLevels(shared, PEER, "{'users':{'@deputy:east':100}}");
+        int closed = setJoinRule(winner, PEER, "invite");
+        int opened = setJoinRule(lost, USER, "public");
+        room.mergeBranches(lost, winner);
+        int joined = room.setMembership(DEPUTY, DEPUTY, "join");
+        int edited = setLevels(joined, DEPUTY, "{'users':{'@deputy:east':100},'ban':100}");
+        RoomState state = resolveBranches(closed, opened, edited);
+
+        assertThat(state.getPowerLevels().getBanLevel())
+                .isEqualTo(state.getMembership(DEPUTY) == Membership.JOIN ? 100 : 50);
+    }
+
+    @Test
     void keepsABanThatNeedsNoLostLevels() {
         int lost = setLevels(base, ADMIN, "{'users':{'@mod:west':100}}");
         int witness = appendWitness(lost, setLevels(base, CREATOR, "{}"));
@@ -375,6 +395,11 @@ class LostLevelsTest {
     private int banUser(int frontier, String sender, String target) {
         room.frontier = frontier;
         return room.setMembership(sender, target, "ban");
+    }
+
+    private int setJoinRule(int frontier, String sender, String joinRule) {
+        room.frontier = frontier;
+        return room.acceptEvent(createBody(sender, EventTypes.JOIN_RULES, "", "{'join_rule':'" + joinRule + "'}"));
     }
 
     private int setTopic(int frontier, String sender) {
