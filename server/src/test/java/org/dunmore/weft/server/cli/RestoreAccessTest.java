@@ -208,6 +208,51 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
+    void lostInviteAdmitsNoNextHolderAfterARestart() throws Exception {
+        JsonClient bob = addSouth();
+        createBackup("first");
+        String privateRoomId = bob.post(
+                        "/createRoom", Map.of("preset", "private_chat", "invite", List.of("@alice:north")))
+                .path("room_id")
+                .asString();
+        waitUntil(() -> alice.get("/sync").at("/rooms/invite").has(privateRoomId));
+        restoreBackup("first");
+        federation.startServer("north");
+        JsonClient admin = federation.createAdminClient("north");
+        waitUntil(() -> !admin.get("/status").at("/recovery/recovering").booleanValue());
+        federation.stopServer("north");
+        federation.startServer("north");
+
+        runOn("north", "user", "deactivate", "alice");
+        waitUntil(() -> !isJoined(bob, "alice"));
+        JsonClient nextHolder = logIn("alice", setPassword("reactivate", "alice"));
+
+        assertThatThrownBy(() -> TrainingRun.joinRoom(nextHolder, privateRoomId, "south"));
+        assertThat(nextHolder.get("/joined_rooms").path("joined_rooms")).isEmpty();
+    }
+
+    @Test
+    void restoreOverAnOlderDeactivationKeepsTheRoomsOfARecreatedAccount() throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "user", "deactivate", "alice");
+        waitUntil(() -> !isJoined(bob, "alice"));
+        federation.stopServer("north");
+        Files.move(getDataDirectory(), directory.resolve("first-disk"));
+        federation.startServer("north");
+        federation.createAdminClient("north").post("/users", Map.of("username", "alice", "password", "alice-password"));
+        TrainingRun.joinRoom(logIn("alice", "alice-password"), roomId, "south");
+        waitUntil(() -> isJoined(bob, "alice"));
+        createBackup("second");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(getDataDirectory());
+        Files.move(directory.resolve("first-disk"), getDataDirectory());
+
+        assertThat(runOn("north", "restore", directory.resolve("second"))).contains("cannot log in: @alice:north");
+
+        assertMembershipOutlastsASweep(bob);
+    }
+
+    @Test
     void keptLoginKeepsItsLaterFilter() {
         createBackup("first");
         String filterId = alice.post(

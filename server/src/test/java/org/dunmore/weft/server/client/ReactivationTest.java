@@ -249,13 +249,32 @@ class ReactivationTest {
     }
 
     @Test
-    @ExpectedToFail("the store has no record of a loss whose recovery has ended")
     void deactivationAfterTheRecoveryAndARestartEndsALostInvite() {
         assertLateInviteIsEnded(() -> {
-            isRecovering = false;
-            startServer(south.store);
+            finishRecoveryAndRestart();
             toggleNurse(2);
         });
+    }
+
+    @Test
+    void inviteWithASlowClockIsKeptLongAfterALoss() {
+        restoreBackup(createBackup());
+        south.nowMillis -= 86_400_000;
+        finishRecoveryAndRestart();
+        south.nowMillis += 86_400_000;
+
+        String roomId = inviteWithASlowClock(false);
+
+        getNurse().joinRoom(roomId).assertOk();
+    }
+
+    /** A server suspects a loss until the end of the run in which it recovers. */
+    private void finishRecoveryAndRestart() {
+        isLossSuspected = true;
+        startServer(south.store);
+        isLossSuspected = false;
+        isRecovering = false;
+        startServer(south.store);
     }
 
     @Test
@@ -292,6 +311,18 @@ class ReactivationTest {
         healAndSweep();
 
         assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void inviteWithAFastClockIsKeptDuringTheRecovery() {
+        String roomId = createRoom("private_chat");
+        restoreBackup(createBackup());
+        toggleNurse(2);
+        north.nowMillis += 600_000;
+
+        inviteNurse(roomId);
+
+        getNurse().joinRoom(roomId).assertOk();
     }
 
     /** A recovery fetches no room in which the server has only an invite. */
@@ -566,6 +597,23 @@ class ReactivationTest {
         assertJoinWithoutIdIsKept(false);
     }
 
+    @Test
+    void lostJoinWithAFastClockIsEnded() {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        inviteNurse(roomId);
+        south.eventClockOffsetMillis = 600_000;
+        getNurse().joinRoom(roomId).assertOk();
+        exchangeEvents();
+        restoreBackup(backup);
+        toggleNurse(2);
+        startServer(south.store);
+
+        healAndSweep();
+
+        assertNoAccess(roomId);
+    }
+
     private void assertJoinWithoutIdIsKept(boolean isReplacedDataReadable) {
         String roomId = createRoom("public_chat");
         String olderToken = nurseToken;
@@ -646,9 +694,86 @@ class ReactivationTest {
     }
 
     @Test
-    @ExpectedToFail("an account that was created again equals one from before the deactivation")
     void deactivationOfOlderDataEndsNoRoomOfARecreatedAccount() {
-        assertRestoreOverOlderDataIsSafe(1, 0);
+        assertRestoreOverOlderDataIsSafe(1, 0, this::recreateNurse);
+    }
+
+    @Test
+    void restoreKeepsTheRoomsOfABackupWithASlowClock() {
+        assertRestoreOverOlderDataIsSafe(2, 0, () -> south.eventClockOffsetMillis = -600_000);
+    }
+
+    @Test
+    void recreatedAccountKeepsItsRoomsAfterAPasswordReset() {
+        assertRestoreOverOlderDataIsSafe(1, 0, () -> {
+            recreateNurse();
+            resetNursePassword();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deactivationOfNewerDataEndsTheRoomsOfTheBackup(boolean isRecreated) {
+        MemoryStore olderBackup = createBackup();
+        String roomId = createPrivateRoomWithNurse();
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+        if (isRecreated) {
+            recreateNurse();
+        }
+        deactivateNurse();
+
+        assertRestoreEndsRoom(backup, roomId);
+    }
+
+    @Test
+    void passwordResetIsNoCreationOfTheAccount() {
+        MemoryStore olderBackup = createBackup();
+        deactivateNurse();
+        MemoryStore replacedData = createBackup();
+        startServer(olderBackup);
+        resetNursePassword();
+        String roomId = createPrivateRoomWithNurse();
+        MemoryStore backup = createBackup();
+        startServer(replacedData);
+
+        assertRestoreEndsRoom(backup, roomId);
+    }
+
+    @Test
+    void copiedDeactivationPrecedesARecreatedAccount() {
+        MemoryStore olderBackup = createBackup();
+        deactivateNurse();
+        assertThat(copyDivergedChanges(olderBackup)).isEmpty();
+        recreateNurse();
+        MemoryStore backup = createBackup();
+        startServer(olderBackup);
+
+        assertThat(copyDivergedChanges(backup)).containsExactly(NURSE_ID);
+    }
+
+    private void assertRestoreEndsRoom(MemoryStore backup, String roomId) {
+        assertThat(copyDivergedChanges(backup)).isEmpty();
+        startServer(backup);
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    /** Creates the account on data that lacks it, as on an empty disk. */
+    private void recreateNurse() {
+        MemoryStore data = createBackup();
+        new JsonTable(data, Table.ACCOUNTS).delete(NURSE_ID);
+        startServer(data);
+        ApiFixture.submitToLoop(() -> south.api.getAccounts().createUser("nurse", PASSWORD))
+                .join();
+        logInNurse();
+    }
+
+    private void resetNursePassword() {
+        ApiFixture.submitToLoop(() -> south.api.getAccounts().resetPassword("nurse", PASSWORD))
+                .join();
+        logInNurse();
     }
 
     @Test
@@ -678,6 +803,11 @@ class ReactivationTest {
     }
 
     private void assertRestoreOverOlderDataIsSafe(int olderChangeCount, int backupChangeCount) {
+        assertRestoreOverOlderDataIsSafe(olderChangeCount, backupChangeCount, () -> {});
+    }
+
+    private void assertRestoreOverOlderDataIsSafe(
+            int olderChangeCount, int backupChangeCount, Runnable prepareAccount) {
         String roomId = createRoom("public_chat");
         String firstToken = nurseToken;
         MemoryStore firstBackup = createBackup();
@@ -685,6 +815,7 @@ class ReactivationTest {
         MemoryStore olderData = createBackup();
         startServer(firstBackup);
         nurseToken = firstToken;
+        prepareAccount.run();
         toggleNurse(backupChangeCount);
         boolean isActive = backupChangeCount % 2 == 0;
         if (isActive) {
@@ -1012,6 +1143,10 @@ class ReactivationTest {
         ApiFixture.submitToLoop(() -> south.api.getAccounts().reactivateUser("nurse", PASSWORD))
                 .join();
         isReactivating = false;
+        logInNurse();
+    }
+
+    private void logInNurse() {
         nurseToken = south.logIn("nurse", PASSWORD).getString("access_token");
     }
 

@@ -52,6 +52,7 @@ public final class Accounts {
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
 
     private static final int LOSS_CHECK_MILLIS = 500;
+    private static final String LOSS_COUNTER_NAME = "loss_ts";
 
     /** Far below the limit of all kept events, so that a flood of invites evicts no kept join. */
     private static final int MAX_KEPT_INVITE_COUNT = 256;
@@ -74,11 +75,20 @@ public final class Accounts {
     /** Marks an account that a client registered although a lost account had its user ID. */
     private static final String LOCKED = "locked";
 
+    /** When the account was created. Absent after a deactivation, and if an earlier release created it. */
+    private static final String CREATION_MILLIS = "creation_ts";
+
+    /** When a deactivated account was last deactivated. Absent if an earlier release did that. */
+    private static final String DEACTIVATION_MILLIS = "deactivation_ts";
+
     private final ServerContext context;
     private final Devices devices;
     private final JsonTable accounts;
     private final PasswordHasher hasher;
     private final Map<String, Deactivations> deactivationsByUser = new TreeMap<>();
+
+    /** When this server last began to suspect a data loss, or 0. */
+    private final Counter lastLossMillis;
 
     /** The users whose registration or deactivation follows all lost events, whatever the timestamps are. */
     private final Set<String> changedAfterLossUserIds = new HashSet<>();
@@ -94,6 +104,7 @@ public final class Accounts {
         this.devices = devices;
         accounts = new JsonTable(context.store(), Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
+        lastLossMillis = new Counter(context.store(), LOSS_COUNTER_NAME);
         boolean startedAsNew = context.gateway().getRecovery().hasStartedAsNew();
         accounts.forEach(account -> {
             if (startedAsNew) {
@@ -104,6 +115,17 @@ public final class Accounts {
         // The restore of an earlier release kept the logins of the users whom it deactivated.
         listDeactivatedUserIds().forEach(userId -> devices.deleteAllDevices(userId, null));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
+        recordSuspectedLoss(startedAsNew);
+    }
+
+    /** Polls until a data loss is suspected, and then stores what must outlast the recovery and a restart. */
+    private void recordSuspectedLoss(boolean startedAsNew) {
+        if (!context.gateway().getRecovery().isLossSuspected()) {
+            var _ = context.eventLoop()
+                    .schedule(() -> recordSuspectedLoss(startedAsNew), LOSS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+            return;
+        }
+        lastLossMillis.raiseValue(context.time().getWallMillis());
         if (startedAsNew) {
             markAccountsOnSuspectedLoss();
         }
@@ -111,11 +133,6 @@ public final class Accounts {
 
     /** Once a server that started as new suspects a wipe, its accounts must follow the lost events after a restart too. */
     private void markAccountsOnSuspectedLoss() {
-        if (!context.gateway().getRecovery().isLossSuspected()) {
-            var _ = context.eventLoop()
-                    .schedule(this::markAccountsOnSuspectedLoss, LOSS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-            return;
-        }
         accounts.list().stream()
                 .filter(account -> account.has(REGISTRATION_MILLIS) && !account.has(MARKS_EVENTS))
                 .forEach(account -> storeAccount(account.put(MARKS_EVENTS, LATE_MARK), null));
@@ -141,7 +158,8 @@ public final class Accounts {
             String userId = sourceAccount.get("user_id").stringValue();
             ObjectNode account = targetAccounts.find(userId);
             Deactivations known = Deactivations.readFrom(account);
-            Deactivations merged = Deactivations.mergeDiverged(known, copied);
+            Deactivations merged =
+                    Deactivations.mergeDiverged(known, copied, isCreatedAfterDeactivation(account, sourceAccount));
             if (merged.isActive()) {
                 targetAccounts.put(merged.writeTo(Objects.requireNonNull(account)), userId);
                 continue;
@@ -156,11 +174,22 @@ public final class Accounts {
             if (merged.isUnconfirmed() && (known == null || !known.includesIds(copied))) {
                 unconfirmedUserIds.add(userId);
             }
-            targetAccounts.put(createAccount(userId, merged), userId);
+            targetAccounts.put(copyField(DEACTIVATION_MILLIS, sourceAccount, createAccount(userId, merged)), userId);
             targetDevices.deleteAllDevices(userId, null);
         }
         endInvites(unconfirmedUserIds, target, targetRooms, target);
         return unconfirmedUserIds;
+    }
+
+    private static boolean isCreatedAfterDeactivation(@Nullable ObjectNode account, ObjectNode deactivatedAccount) {
+        return account != null
+                && account.path(CREATION_MILLIS).longValue(Long.MIN_VALUE)
+                        > deactivatedAccount.path(DEACTIVATION_MILLIS).longValue(Long.MAX_VALUE);
+    }
+
+    /** Copies the field {@code name} if {@code source} has it, and returns {@code target}. */
+    private static ObjectNode copyField(String name, ObjectNode source, ObjectNode target) {
+        return source.has(name) ? target.set(name, source.get(name)) : target;
     }
 
     /**
@@ -365,7 +394,8 @@ public final class Accounts {
                         "M_USER_DEACTIVATED",
                         "user " + userId + " is deactivated; \"weft user reactivate\" undoes that");
             }
-            storeAccount(createAccount(userId), passwordHash);
+            ObjectNode account = Objects.requireNonNull(accounts.find(userId));
+            storeAccount(copyField(CREATION_MILLIS, account, createAccount(userId)), passwordHash);
             devices.deleteAllDevices(userId, null);
         });
     }
@@ -373,7 +403,8 @@ public final class Accounts {
     /** Deletes the password and all logins, keeps the user ID reserved, and returns it. It works on a full disk. */
     public String deactivateUser(String localpart) {
         String userId = getExistingUserId(localpart);
-        storeAccount(createAccount(userId, Deactivations.appendDeactivation(deactivationsByUser.get(userId))), null);
+        ObjectNode account = createAccount(userId, Deactivations.appendDeactivation(deactivationsByUser.get(userId)));
+        storeAccount(account.put(DEACTIVATION_MILLIS, context.time().getWallMillis()), null);
         recordLossCutoff(userId);
         changedAfterLossUserIds.add(userId);
         deactivatedSinceStartUserIds.add(userId);
@@ -489,9 +520,12 @@ public final class Accounts {
     /** A lost invite can arrive after the recovery, which fetches no room in which this server has only an invite. */
     private void recordLossCutoff(String userId) {
         RecoveryGate recovery = context.gateway().getRecovery();
-        if (recovery.isLossSuspected() || recovery.mayLackEvents(null)) {
+        long now = context.time().getWallMillis();
+        long lossMillis = recovery.isLossSuspected() || recovery.mayLackEvents(null) ? now : lastLossMillis.getValue();
+        if (lossMillis > 0) {
             updateDeactivations(
-                    userId, known -> known.replaceLossCutoff(context.time().getWallMillis()));
+                    userId,
+                    known -> known.replaceLossCutoff(Math.min(now, Math.max(lossMillis, known.lossCutoffMillis()))));
         }
     }
 
@@ -606,7 +640,7 @@ public final class Accounts {
     private void insertUser(ObjectNode account, @Nullable ObjectNode passwordHash) {
         requireUnused(account.get("user_id").stringValue());
         ClientErrors.requireStorage(context);
-        storeAccount(account, passwordHash);
+        storeAccount(account.put(CREATION_MILLIS, context.time().getWallMillis()), passwordHash);
     }
 
     /** A lost member event from before a registration, or from after a deactivation, is that of another holder. */

@@ -20,8 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
  * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost
  *     it, and the invites that follow the reactivation although their timestamps precede the loss cutoff
- * @param lossCutoffMillis the time of the last deactivation or reactivation on data that may have lacked events, or 0.
- *     It ends the earlier invites and erased joins, which no reactivation could record
+ * @param lossCutoffMillis the time of the last deactivation or reactivation on data that may have lacked events, or of
+ *     a loss in an earlier run, or 0. It ends the earlier invites and erased joins, which no reactivation could record
  * @param isActive whether a reactivation has followed the last deactivation
  * @param isUnconfirmed whether a lost reactivation may have followed it
  */
@@ -106,10 +106,12 @@ record Deactivations(
      * Merges the records of a backup and of replaced data that has diverged from it. The result is active only if the backup
      * has every ID and is active. It is confirmed only if the replaced data confirms a deactivation that no reactivation of
      * the backup can have followed. Otherwise the operator decides, and the memberships that either record permits stay.
+     *
+     * @param isRecreated whether the backup's account was created after the last deactivation of {@code replaced}
      */
-    static Deactivations mergeDiverged(@Nullable Deactivations backup, Deactivations replaced) {
+    static Deactivations mergeDiverged(@Nullable Deactivations backup, Deactivations replaced, boolean isRecreated) {
         if (backup == null) {
-            return replaced.merge(replaced, false, !replaced.isConfirmed());
+            return replaced.merge(replaced, false, isRecreated || !replaced.isConfirmed());
         }
         if (backup.includesIds(replaced) && backup.followsDeactivation(replaced)) {
             return backup.merge(replaced, backup.isActive, backup.isUnconfirmed);
