@@ -7,6 +7,9 @@ Found by the tester of the account fixes; d310361 has it too. A restore in a spl
   An invite that follows a member event with the last deactivation ID, such as the decline, is exempt, so any clock can repeat it.
 - **Rejected.** Keeping the cutoff only for the rooms that the server lacks. It needs a stored list of rooms, and leaks in a held room whose invite returns after the recovery's timeout. Single invites of compared rooms are [exempt](bug-reactivation-declines-new-invite.md) instead.
 - **Tests.** `ReactivationTest.lostInviteThatArrivesAfterTheRecoveryIsEnded`, `deactivationAfterTheRecoveryEndsALostInvite`, `lostInviteThatIsDeliveredAgainIsDeclinedAfterAJoinAttempt`, `repeatedInviteWithASlowClockIsKept`.
-- **Open.** No cutoff is set if the server restarts between the recovery's end and the deactivation (`deactivationAfterTheRecoveryAndARestartEndsALostInvite`, expected to fail), because the store then has no record of the loss.
-  A cutoff at every deactivation would decline invites from slow clocks on servers that lost nothing. A lost invite whose sender's clock was [ahead of the cutoff](bug-fast-clock-invite-admits-next-holder.md) is kept too.
+- **A restart between the recovery's end and the deactivation** set no cutoff, because the store had no record of the loss. The counter `loss_ts` now keeps the time at which a loss was noticed, and a later run uses it as the cutoff.
+  A check every 500 ms writes it, so a wiped server that recovers and stops within that time records nothing.
+  Tests: `deactivationAfterTheRecoveryAndARestartEndsALostInvite`, whose fake recovery now reports the loss as the real one does, `inviteWithASlowClockIsKeptLongAfterALoss`, `RestoreAccessTest.lostInviteAdmitsNoNextHolderAfterARestart`.
+  A cutoff at every deactivation would decline invites from slow clocks on servers that lost nothing.
+- **Open.** A lost invite whose sender's clock was [ahead of the cutoff](bug-fast-clock-invite-admits-next-holder.md) is kept.
 - **Cost.** The first invite from a [slow clock](bug-reactivation-declines-new-invite.md) is declined after the recovery too, in a room that the server does not follow. An invite that is delivered again is listed, with the room's name, until the first join attempt.

@@ -8,4 +8,5 @@ Found by the reviewer of the restore fixes, on real servers. The account was rea
 - **Tests.** `ReactivationTest.inviteOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation`, `inviteOfOlderDataAdmitsNoHolderOfTheBackup`, `RestoreAccessTest.deliveredInviteOfTheBackupIsHiddenFromTheNextHolder`.
 - **Open.** A reactivation alone keeps the backup's joined rooms (`roomOfTheBackupAdmitsNoNextHolderAfterOnlyAReactivation`, expected to fail). The same two stores result if the backup is the later one,
   and leaves would then [remove the present holder from all rooms](bug-restore-over-stale-data-revives-account.md).
+- **Tried.** Keeping only the backup's joins whose timestamps follow the replaced data's deactivation. The test passed, but a slow clock then wrote leaves for the present holder, which cannot be undone (`restoreKeepsTheRoomsOfABackupWithASlowClock`).
 - **Cost.** The repeated deactivation also ends the next holder's own rooms. The present holder's pending invites must be sent again.

@@ -7,6 +7,5 @@ Found by the reviewer of the restore fixes, on real servers, after a failover an
   A deactivation ends the backup's rooms only if no reactivation of the backup can have followed it. Otherwise it is unconfirmed: nobody can log in, both records keep their rooms, and the restore names the user.
 - **Rejected.** Ordering by timestamps, because a wrong clock would then write leaves that cannot be undone.
 - **Tests.** `ReactivationTest.restoreOverOlderDataActivatesNoAccountAndEndsNoRoom`, `restoreKeepsAReactivatedAccountOfDivergedData`.
-- **Open.** An account that was created again on an empty disk has no ID, so an older deactivation still ends its rooms (`deactivationOfOlderDataEndsNoRoomOfARecreatedAccount`, expected to fail).
-  It equals an account from before that deactivation, whose rooms must end.
+- **Twin.** An account that was [created again](bug-restore-ends-rooms-of-recreated-account.md) on an empty disk has no ID.
 - **Cost.** One `weft user reactivate` for each user who was reactivated on diverged data.
