@@ -40,7 +40,7 @@ final class PathSearches {
     /** A metered peer is queried this much later than the others, so that a path without it wins. */
     private static final long METERED_DELAY_MILLIS = 3000;
 
-    /** The delays of a path count against {@link #TIMEOUT_MILLIS}. This many first hops have at most 2 of them. */
+    /** The delays of a path count against {@link #TIMEOUT_MILLIS}, so only this many first hops add one. */
     private static final int MAX_DELAYED_HOP_COUNT = 4;
 
     private static final long MAX_METERED_INTERVAL_MILLIS = 600_000;
@@ -207,16 +207,19 @@ final class PathSearches {
             }
         }
 
-        /** A query that a metered server forwards was already delayed by its requester. */
-        private boolean delaysMeteredPeers() {
+        /** A metered server adds half the delay to a query that it forwards, so a path's delays total at most 7.5 s. */
+        private long getMeteredDelayMillis() {
             int hopCount = PathQuery.MAX_HOP_LIMIT - hopLimit;
-            return hopCount == 0
-                    || (hopCount < MAX_DELAYED_HOP_COUNT
-                            && !context.node().settings().metered());
+            if (hopCount >= MAX_DELAYED_HOP_COUNT) {
+                return 0;
+            }
+            return hopCount > 0 && context.node().settings().metered()
+                    ? METERED_DELAY_MILLIS / 2
+                    : METERED_DELAY_MILLIS;
         }
 
         private void queryPeer(Peer peer) {
-            if (peer.isMetered() && delaysMeteredPeers() && context.getNow() - startMillis < METERED_DELAY_MILLIS) {
+            if (peer.isMetered() && context.getNow() - startMillis < getMeteredDelayMillis()) {
                 return;
             }
             Connection connection = peer.getConnection();

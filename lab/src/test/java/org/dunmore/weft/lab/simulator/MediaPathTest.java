@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
@@ -196,6 +197,47 @@ class MediaPathTest {
 
         awaitFile(simulation.getServer(3), id, DOWNLOAD_TIMEOUT_MILLIS);
         assertThat(rangeRequesters).doesNotContain(simulation.getServer(avoidedIndex));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "1, 3", "2, 3"})
+    void pathBehindAMeteredServerAvoidsASecondOne(int avoidedIndex, int branchHopCount) {
+        assertPathAvoidsMeteredBranch(avoidedIndex, branchHopCount);
+    }
+
+    @Test
+    @ExpectedToFail("only the first 4 hops of a search delay their queries to metered peers")
+    void pathAvoidsAMeteredServerAtTheFifthHop() {
+        assertPathAvoidsMeteredBranch(2, 4);
+    }
+
+    /**
+     * The reader is at the end of a chain, {@code branchHopCount} hops from the metered server 3. Servers 1 and 2 reach
+     * both that server and the uploader.
+     */
+    private void assertPathAvoidsMeteredBranch(int avoidedIndex, int branchHopCount) {
+        int readerIndex = 3 + branchHopCount;
+        int[] indexes = IntStream.rangeClosed(0, readerIndex).toArray();
+        meteredIndexes = Set.of(avoidedIndex, 3);
+        startServers(1, indexes);
+        MediaId id = shareFile(simulation.getServer(0));
+        fixture.awaitConvergence(indexes);
+        fixture.setMembership(0, 0, "leave");
+        simulation.runFor(30_000);
+        List<SimulatedServer> servers = simulation.getServers();
+        for (int index = 4; index <= readerIndex; index++) {
+            fixture.getNetwork().cutGroups(List.of(servers.get(index)), servers.subList(0, index - 1));
+        }
+        fixture.getNetwork().cutGroups(simulation.selectServers(3), simulation.selectServers(0));
+        fixture.awaitEvent(readerIndex, fixture.sendMessage(1));
+        fixture.awaitEvent(readerIndex, fixture.sendMessage(2));
+        simulation.runFor(60_000);
+        List<SimulatedServer> rangeRequesters = recordRangeRequesters();
+
+        var _ = openFile(servers.get(readerIndex), id, 0);
+
+        awaitFile(servers.get(readerIndex), id, DOWNLOAD_TIMEOUT_MILLIS);
+        assertThat(rangeRequesters).doesNotContain(servers.get(avoidedIndex));
     }
 
     /** Only servers with adjacent indexes are connected, and every {@code meteredInterval}th server is metered. */
