@@ -12,6 +12,14 @@ From the recorded bugs. A join whose only source accepted each subscription and 
 A longer limit while a named server is unreachable would let a silent source hold every join that names one dead server.
 A hostile source that sends 8 kbit/s still gets the longer limit, since only a whole pack can be checked (`FalseDelayTest.joinFailsWithinTwoMinutesIfItsSourceSendsAnEndlessPack`, expected to fail).
 
+## Attempts at the two open tests
+
+**The endless pack.** Limiting the extension for received bytes to 10 s passes that test, and fails 9 of the 12 cases of `SlowJoinTest`: its honest sources send less than the hostile one, and no event for over two minutes.
+A check of the pack's header was not built, since a hostile source can copy a valid one.
+
+**The cut of 150 s.** A limit of 256 s while a likely source is unreachable passes that test, `SlowJoinTest` and the other tests of hostile sources. It was not kept: it is only a longer timeout, and brings this bug back for every join that names a dead server.
+Without the hostile source, the same join fails after 15 to 50 s.
+
 ## `Busy`
 
 Two suspicions were tested with `FalseDelayTest`, and neither is a bug. A source can claim a delay of 24 days, but that spares it only its suspension: delivery and a heal pass it within 15 s at every rank.

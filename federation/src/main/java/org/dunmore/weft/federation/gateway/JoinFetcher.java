@@ -68,7 +68,10 @@ public final class JoinFetcher {
     /** The largest pack takes 200 s at 256 kbit/s. */
     private static final long MAX_EVENT_TIMEOUT_MILLIS = 256_000;
 
-    /** The limit while a named server that refused is connected: it may have received the room or the invite since. */
+    /**
+     * The limit while a named server that refused is connected: it may have received the room or the invite since. It
+     * ends when the doubling reaches {@link #MAX_EVENT_TIMEOUT_MILLIS}, so that a longer pack can arrive.
+     */
     private static final long MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS = 32_000;
 
     /** How long all sources together may bring no event, plus the time that their bytes take at 8 kbit/s. */
@@ -431,10 +434,13 @@ public final class JoinFetcher {
                     if (transferBroke || !connection.isOpen()) {
                         recordUnreached(peer);
                     }
+                    if (status == null && context.scheduler().getNow() - now > MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS) {
+                        queueAlternatives();
+                    }
                     if (status == Status.UNKNOWN_ROOM || status == Status.FORBIDDEN) {
                         refusingPeers.add(peer);
                     }
-                    forbiddenByNamedServer |= status == Status.FORBIDDEN && candidateServers.contains(peer.getName());
+                    forbiddenByNamedServer |= status == Status.FORBIDDEN && namesPeer(peer);
                     forbiddenByInviter |= status == Status.FORBIDDEN && invitingServers.contains(peer.getName());
                     if (status == Status.UNKNOWN_ROOM) {
                         List<String> referrals = link.getState().getReferrals();
@@ -483,6 +489,7 @@ public final class JoinFetcher {
             } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS
                     && (isJoined(roomId)
                             || preferNamedCandidate()
+                            || (anyForbidden && delaysOtherUser(attempt.link.getPeer()))
                             || stalled
                             || hasTimedOut(attempt, now)
                             || eventlessMillis >= getEventTimeoutMillis(attempt))) {
@@ -511,11 +518,11 @@ public final class JoinFetcher {
         }
 
         private long getEventTimeoutMillis(Attempt attempt) {
-            if (!listAlternatives().isEmpty()) {
+            if (!listAlternatives().isEmpty() && eventTimeoutMillis < MAX_EVENT_TIMEOUT_MILLIS) {
                 return Math.min(eventTimeoutMillis, MAX_TIMEOUT_WITH_ALTERNATIVE_MILLIS);
             }
             // A new attempt at the only candidate would discard the part of the pack that has arrived.
-            if (!candidates.isEmpty() || anyForbidden || !attempt.hasReceivedBytes()) {
+            if (!candidates.isEmpty() || isRefusalFinal(attempt) || !attempt.hasReceivedBytes()) {
                 return eventTimeoutMillis;
             }
             // Long earlier attempts, also those of the preceding join, count against MAX_QUEUE_MILLIS.
@@ -526,6 +533,29 @@ public final class JoinFetcher {
                             + Math.clamp(MAX_QUEUE_MILLIS - earlierAttemptMillis, 0, attempt.getQueueMillis());
         }
 
+        /**
+         * Returns whether another server's {@code FORBIDDEN} ends the wait for the source of {@code attempt}. A member
+         * may lag, so it overrides no pending invite. It overrides a named source only if it is named too and the source
+         * is silent, or if it may admit another user who waits.
+         */
+        private boolean isRefusalFinal(Attempt attempt) {
+            Peer source = attempt.link.getPeer();
+            boolean overridesSource = !namesPeer(source) || (forbiddenByNamedServer && !attempt.hasReceivedBytes());
+            return anyForbidden && ((overridesSource && !awaitsInviteHolder()) || delaysOtherUser(source));
+        }
+
+        /** Returns whether another user's waiting join names a server that refused this join, and not {@code source}. */
+        private boolean delaysOtherUser(Peer source) {
+            List<Peer> alternatives = listAlternatives();
+            return requireNonNull(joinsByRoom.get(roomId)).stream()
+                    .filter(join -> !join.userId.equals(userId) && !join.namesPeer(source))
+                    .anyMatch(join -> alternatives.stream().anyMatch(join::namesPeer));
+        }
+
+        private boolean namesPeer(Peer peer) {
+            return candidateServers.contains(peer.getName());
+        }
+
         /** Returns the connected named servers that have refused. */
         private List<Peer> listAlternatives() {
             return listNamedPeers()
@@ -533,13 +563,19 @@ public final class JoinFetcher {
                     .toList();
         }
 
+        private void queueAlternatives() {
+            listAlternatives().stream()
+                    .filter(peer -> !candidates.contains(peer))
+                    .forEach(candidates::add);
+        }
+
         /** Puts the attempt's source, which may only be slow, behind the other candidates, and doubles its timeout. */
         private void requeueSource(Attempt attempt, long now) {
-            if (!anyForbidden && !hasTimedOut(attempt, now) && now - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
+            if (!isRefusalFinal(attempt)
+                    && !hasTimedOut(attempt, now)
+                    && now - progressMillis < MAX_EVENT_TIMEOUT_MILLIS) {
                 eventTimeoutMillis = Math.min(2 * eventTimeoutMillis, MAX_EVENT_TIMEOUT_MILLIS);
-                listAlternatives().stream()
-                        .filter(peer -> !candidates.contains(peer))
-                        .forEach(candidates::add);
+                queueAlternatives();
                 candidates.add(attempt.link.getPeer());
             } else if (attempt.hasReceivedBytes()) {
                 slowSource = attempt.link.getPeer();

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
+import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,10 +81,7 @@ class FalseDelayTest {
     @Test
     @ExpectedToFail("only a whole pack can be checked, so its bytes extend the timeout as those of a slow link do")
     void joinFailsWithinTwoMinutesIfItsSourceSendsAnEndlessPack() {
-        AtomicLong nowMillis = new AtomicLong();
-        AttackFixture fixture =
-                new AttackFixture(1, 3, List.of(new Attacker(1, _ -> new EndlessPack(nowMillis::get), 1)));
-        fixture.simulation.repeatAction(100, () -> nowMillis.addAndGet(100));
+        AttackFixture fixture = createEndlessPackFixture();
         Simulation simulation = fixture.simulation;
         RoomId roomId = simulation.createRoom(simulation.selectServers(1));
         fixture.startAttacks();
@@ -92,6 +90,55 @@ class FalseDelayTest {
         CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
 
         simulation.runUntil(join::isDone, 120_000, () -> "the join has no response");
+    }
+
+    /** Server 0 refuses the user until it has sent the invite. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinAsksARefusingServerAgainAfterAnEndlessPack(boolean isInvited) {
+        AttackFixture fixture = createEndlessPackFixture();
+        Simulation simulation = fixture.simulation;
+        RoomId roomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        fixture.startAttacks();
+        simulation.runFor(1000);
+        CompletableFuture<EventId> join =
+                simulation.getUser(2).joinRoom(roomId, simulation.getServer(0), simulation.getServer(1));
+        simulation.runFor(200_000);
+        assertThat(join).isNotDone();
+
+        if (isInvited) {
+            simulation.awaitResult(simulation.getUser(0).setMembership(roomId, simulation.getUser(2), "invite"));
+        }
+
+        simulation.runUntil(join::isDone, 200_000, () -> "the join has no response");
+        assertThat(join.isCompletedExceptionally()).isEqualTo(!isInvited);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 130_000})
+    void endlessPackForARefusedUserDoesNotHoldTheJoinOfAnother(int delayMillis) {
+        AttackFixture fixture = createEndlessPackFixture();
+        Simulation simulation = fixture.simulation;
+        RoomId roomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        SimulatedUser invitee = simulation.getServer(2).getUser("invitee");
+        simulation.awaitResult(simulation.getUser(0).setMembership(roomId, invitee, "invite"));
+        fixture.startAttacks();
+        simulation.runFor(1000);
+        var _ = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+        simulation.runFor(delayMillis);
+
+        CompletableFuture<EventId> join = invitee.joinRoom(roomId, simulation.getServer(0));
+        simulation.runFor(30_000);
+
+        assertThat(join).isCompleted();
+    }
+
+    private static AttackFixture createEndlessPackFixture() {
+        AtomicLong nowMillis = new AtomicLong();
+        AttackFixture fixture =
+                new AttackFixture(1, 3, List.of(new Attacker(1, _ -> new EndlessPack(nowMillis::get), 1)));
+        fixture.simulation.repeatAction(100, () -> nowMillis.addAndGet(100));
+        return fixture;
     }
 
     /** Answers a subscription for a join with a pack of the largest size, at 256 kbit/s. */

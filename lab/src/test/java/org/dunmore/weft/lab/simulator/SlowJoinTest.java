@@ -10,6 +10,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 2 joins over a slow link through server 1, which cannot divide the packs of the stopped server 0. */
 class SlowJoinTest {
@@ -28,6 +29,17 @@ class SlowJoinTest {
     @Test
     void joinWaitsBehindTheHealOfAnotherRoom() {
         Simulation simulation = startServers(32_000, 0, 1);
+        assertJoinWaitsBehindHeal(simulation, simulation.getServer(1));
+    }
+
+    @Test
+    void joinWaitsBehindAHealAlthoughANamedServerLacksTheRoom() {
+        Simulation simulation = startServers(32_000, 0, 1, 3);
+        simulation.createRoom(simulation.selectServers(2, 3));
+        assertJoinWaitsBehindHeal(simulation, simulation.getServer(1), simulation.getServer(3));
+    }
+
+    private static void assertJoinWaitsBehindHeal(Simulation simulation, SimulatedServer... namedServers) {
         RoomId healingRoomId = simulation.createRoom(simulation.selectServers(0, 1, 2));
         RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
         simulation.getNetwork().cutGroups(simulation.selectServers(0, 1), simulation.selectServers(2));
@@ -38,7 +50,7 @@ class SlowJoinTest {
         simulation.getNetwork().healNetwork();
         simulation.runFor(20_000);
 
-        CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+        CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, namedServers);
 
         simulation.runUntil(join::isDone, 900_000, () -> "the join has no response");
         assertThat(join).isCompleted();
@@ -64,6 +76,32 @@ class SlowJoinTest {
         simulation.runUntil(
                 () -> joins.stream().allMatch(CompletableFuture::isDone), 1_200_000, () -> "a join has no response");
         assertThat(joins).allSatisfy(join -> assertThat(join).isCompleted());
+    }
+
+    /** Member 3 is connected only to server 2, so it lacks the invite and refuses the join. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinWaitsForThePackOfTheInviterAlthoughAMemberLacksTheInvite(boolean namesMember) {
+        Simulation simulation = startServers(64_000, 0, 1, 3);
+        simulation.createRoom(simulation.selectServers(2, 3));
+        RoomId roomId = simulation.awaitResult(simulation.getUser(0).createRoom("invite"));
+        for (int index : new int[] {1, 3}) {
+            simulation.awaitResult(simulation.getUser(0).setMembership(roomId, simulation.getUser(index), "invite"));
+            simulation.awaitResult(simulation.getUser(index).joinRoom(roomId, simulation.getServer(0)));
+        }
+        simulation.runFor(30_000);
+        simulation.getNetwork().cutGroups(simulation.selectServers(0, 1), simulation.selectServers(3));
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 2000, 400));
+        simulation.runFor(30_000);
+        simulation.getServer(0).kill();
+        simulation.awaitResult(simulation.getUser(1).setMembership(roomId, simulation.getUser(2), "invite"));
+        simulation.runFor(30_000);
+
+        CompletableFuture<EventId> join =
+                simulation.getUser(2).joinRoom(roomId, simulation.getServer(namesMember ? 3 : 1));
+
+        simulation.runUntil(join::isDone, 600_000, () -> "the join has no response");
+        assertThat(join).isCompleted();
     }
 
     private static Simulation startServers(int bitsPerSecond, int... remoteIndexes) {
