@@ -22,6 +22,9 @@ import org.dunmore.weft.core.store.Table;
 
 /** The local joins that restores have lost. A sync token names no room, so only these rows can. */
 public final class LostJoins {
+    /** In a row's value, the optional event ID follows a timestamp and a boolean. */
+    private static final int EVENT_ID_OFFSET = Long.BYTES + 1;
+
     private LostJoins() {}
 
     /**
@@ -63,20 +66,31 @@ public final class LostJoins {
             join = event.getMembership() == Membership.JOIN ? event : join;
         }
         if (join != null) {
-            ByteWriter keyWriter = Table.LOST_JOINS.startKey().writeString(member.getStateKey());
-            room.getId().write(keyWriter);
-            byte[] key = keyWriter.toByteArray();
+            byte[] key = createKey(member.getStateKey(), room.getId());
             byte[] oldValue = target.get(key);
             long oldTimestamp = oldValue == null ? Long.MAX_VALUE : new ByteReader(oldValue).readLong();
             boolean mayReturn = room.getServers().getJoinedServers().stream()
                     .anyMatch(name -> !Identifiers.isUserOfServer(member.getStateKey(), name));
-            target.put(
-                    key,
-                    new ByteWriter()
-                            .writeLong(Math.min(join.getTimestamp(), oldTimestamp))
-                            .writeBoolean(mayReturn)
-                            .toByteArray());
+            ByteWriter valueWriter = new ByteWriter()
+                    .writeLong(Math.min(join.getTimestamp(), oldTimestamp))
+                    .writeBoolean(mayReturn);
+            member.getId().write(valueWriter);
+            target.put(key, valueWriter.toByteArray());
         }
+    }
+
+    private static byte[] createKey(String userId, RoomId roomId) {
+        ByteWriter keyWriter = Table.LOST_JOINS.startKey().writeString(userId);
+        roomId.write(keyWriter);
+        return keyWriter.toByteArray();
+    }
+
+    /** Returns whether {@code room} holds the last member event of {@code userId} that a restore lost. */
+    static boolean hasReturned(KeyValueStore store, String userId, Room room) {
+        byte[] value = store.get(createKey(userId, room.getId()));
+        return value != null
+                && value.length > EVENT_ID_OFFSET
+                && room.findPosition(EventId.read(new ByteReader(value, EVENT_ID_OFFSET, value.length))) >= 0;
     }
 
     /**

@@ -401,6 +401,7 @@ final class SyncBatch {
         if (since.kind() == SyncToken.Kind.ROLLED_BACK) {
             registry.listLostJoins(viewer.userId(), since).stream()
                     .filter(roomId -> reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId))
+                    .filter(roomId -> !isForgottenAfterReturn(roomId))
                     .forEach(this::closeRoom);
         }
         endedInviteRoomIds.addAll(response.invites.getEndedRoomIds());
@@ -409,6 +410,14 @@ final class SyncBatch {
                 closeRoom(roomId);
             }
         }
+    }
+
+    /** A forgotten room still ends if a later join is lost, because the client may list that join. */
+    private boolean isForgottenAfterReturn(RoomId roomId) {
+        Room room = services.rooms().findRoom(roomId);
+        return room != null
+                && services.openReader(viewer, room).isForgotten()
+                && registry.hasLostJoinReturned(viewer.userId(), room);
     }
 
     /**

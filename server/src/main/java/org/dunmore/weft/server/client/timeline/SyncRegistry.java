@@ -182,6 +182,10 @@ final class SyncRegistry {
         return LostJoins.listRoomIds(context.store(), userId, token.latestJoinTimestamp(), this::mayLackEvents);
     }
 
+    boolean hasLostJoinReturned(String userId, Room room) {
+        return LostJoins.hasReturned(context.store(), userId, room);
+    }
+
     void handleAccountData(String userId, @Nullable RoomId roomId) {
         Room room = roomId == null ? null : context.rooms().findRoom(roomId);
         if (room != null && room.getStateGraph().namesUser(userId)) {

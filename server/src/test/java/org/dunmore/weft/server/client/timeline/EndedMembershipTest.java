@@ -116,6 +116,31 @@ class EndedMembershipTest extends TwoServerRoom {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forgottenRoomEndsAfterASecondRestoreOnlyIfThatLostAJoin(boolean rejoins) {
+        TestUser nurse = west.getUser("nurse");
+        MemoryStore firstBackup = west.copyStore();
+        nurse.joinRoom(room);
+        healServers();
+        west.recordLostJoins(firstBackup);
+        west.restartServer(firstBackup);
+        healServers();
+        nurse.setMembership(room, nurse, "leave");
+        west.userData.forgottenRoomIds.add(room);
+        MemoryStore secondBackup = west.copyStore();
+        if (rejoins) {
+            nurse.joinRoom(room);
+        }
+        creator.sendTexts(room, "lost", 1);
+        SyncClient client = new SyncClient(nurse, room);
+        west.recordLostJoins(secondBackup);
+        west.restartServer(secondBackup);
+
+        assertThat(nurse.get("/sync?since=" + client.token).assertOk().at("/rooms/leave"))
+                .hasSize(rejoins ? 1 : 0);
+    }
+
     @Test
     void destroyedRoomEndsInTheLeaveSectionAfterASecondRestore() {
         List<MemoryStore> backups = List.of(west.copyStore(), west.copyStore());
