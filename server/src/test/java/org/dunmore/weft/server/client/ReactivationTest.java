@@ -22,7 +22,6 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.StrippedState;
-import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -61,15 +60,9 @@ class ReactivationTest {
     private volatile boolean isReactivating;
 
     private volatile boolean isLossSuspected;
-    private volatile List<String> uncomparedServerNames = List.of();
 
     ReactivationTest() {
         south.gateway.recovery = new FinishedRecovery() {
-            @Override
-            public RecoveryStatus getStatus() {
-                return new RecoveryStatus(null, false, 0, 0, uncomparedServerNames);
-            }
-
             @Override
             public boolean isLossSuspected() {
                 return isLossSuspected;
@@ -278,10 +271,8 @@ class ReactivationTest {
     }
 
     @Test
-    void lostInviteOfAFollowedRoomIsEndedAfterTheRecoveryTimesOut() {
-        uncomparedServerNames = List.of("north.test");
-
-        assertLateInviteIsEnded(createRoom("private_chat"), () -> toggleNurse(2));
+    void lostInviteOfAnUnfollowedRoomIsEnded() {
+        assertLateInviteIsEnded(createUnfollowedRoom(), () -> toggleNurse(2));
     }
 
     @Test
@@ -327,7 +318,7 @@ class ReactivationTest {
 
     /** A recovery fetches no room in which the server has only an invite. */
     private void assertLateInviteIsEnded(Runnable changeHolder) {
-        assertLateInviteIsEnded(createUnfollowedRoom(), changeHolder);
+        assertLateInviteIsEnded(createRoom("private_chat"), changeHolder);
     }
 
     private void assertLateInviteIsEnded(String roomId, Runnable changeHolder) {
@@ -383,6 +374,7 @@ class ReactivationTest {
     }
 
     @Test
+    @ExpectedToFail("South receives the same as in lostInviteThatArrivesAfterTheRecoveryIsEnded")
     void inviteWithASlowClockIsKeptAfterTheRecovery() {
         assertInviteWithASlowClockIsKept(true);
     }
@@ -405,14 +397,6 @@ class ReactivationTest {
 
         inviteNurse(roomId);
         healAndSweep();
-
-        getNurse().joinRoom(roomId).assertOk();
-    }
-
-    @Test
-    @ExpectedToFail("South receives the same as in lostInviteThatArrivesAfterTheRecoveryIsEnded")
-    void inviteWithASlowClockIsKeptInAnUnfollowedRoom() {
-        String roomId = inviteWithASlowClock(true);
 
         getNurse().joinRoom(roomId).assertOk();
     }
@@ -454,7 +438,7 @@ class ReactivationTest {
     }
 
     private String inviteWithASlowClock(boolean isRestored) {
-        String roomId = createUnfollowedRoom();
+        String roomId = createRoom("private_chat");
         south.nowMillis += 600_000;
         if (isRestored) {
             restoreBackup(createBackup());
@@ -701,6 +685,35 @@ class ReactivationTest {
     @Test
     void restoreKeepsTheRoomsOfABackupWithASlowClock() {
         assertRestoreOverOlderDataIsSafe(2, 0, () -> south.eventClockOffsetMillis = -600_000);
+    }
+
+    @Test
+    void restoreKeepsARoomOfTheBackupAfterALostProfileChange() {
+        MemoryStore firstBackup = createBackup();
+        String firstToken = nurseToken;
+        toggleNurse(2);
+        MemoryStore olderData = createBackup();
+        startServer(firstBackup);
+        nurseToken = firstToken;
+        String roomId = createPrivateRoomWithNurse();
+        MemoryStore backup = createBackup();
+        getNurse()
+                .put(
+                        "/rooms/" + roomId + "/state/m.room.member/" + NURSE_ID,
+                        "{'membership':'join','displayname':'Ward nurse'}")
+                .assertOk();
+        exchangeEvents();
+        startServer(olderData);
+
+        assertThat(copyDivergedChanges(backup)).containsExactly(NURSE_ID);
+        startServer(backup);
+        healAndSweep();
+        reactivateNurse();
+
+        getNurse().sendText(roomId, "hello").assertOk();
+        deactivateNurse();
+        exchangeEvents();
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
     }
 
     @Test

@@ -269,10 +269,11 @@ class RegistrationTest {
         assertReturnedJoinLocksNothing(backup, server, user, roomId);
     }
 
-    @Test
-    void restoreOverAContinuationKeepsTheMarkOfARegistration() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreOverAContinuationKeepsTheMarkOfARegistration(boolean hasSeeds) {
         assertAccountIsLockedDespiteASlowClock(wiped -> {
-            User stranger = registerBeforeFirstContact(wiped, "doctor");
+            User stranger = hasSeeds ? registerBeforeFirstContact(wiped, "doctor") : wiped.registerUser("doctor");
             registerBeforeSuspectedLoss(wiped, "nurse");
             MemoryStore replaced = ApiFixture.copyStore(wiped.store, new MemoryStore());
             ApiFixture.runOnLoop(() -> Accounts.copyCredentials(replaced, wiped.store));

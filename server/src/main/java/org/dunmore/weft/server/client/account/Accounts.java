@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The users of this server and their passwords. Failures are {@link MatrixException}s. */
@@ -54,8 +55,8 @@ public final class Accounts {
     private static final int LOSS_CHECK_MILLIS = 500;
     private static final String LOSS_COUNTER_NAME = "loss_ts";
 
-    /** Far below the limit of all kept events, so that a flood of invites evicts no kept join. */
-    private static final int MAX_KEPT_INVITE_COUNT = 256;
+    /** Bounds {@link #UNMARKED_EVENT_IDS}. The return of a further such event locks its account. */
+    private static final int MAX_UNMARKED_EVENT_COUNT = 1024;
 
     /** When a client registered the account. Absent once the operator has chosen the account's holder. */
     private static final String REGISTRATION_MILLIS = "registration_ts";
@@ -66,8 +67,8 @@ public final class Accounts {
     /** Set if the registration may follow a data loss. Every later own member event then repeats that time. */
     private static final String MARKS_EVENTS = "marks_events";
 
-    /** The value of {@link #MARKS_EVENTS} if it was set after the registration, so that earlier own events lack that time. */
-    private static final String LATE_MARK = "late";
+    /** The own member events that the account wrote before {@link #MARKS_EVENTS} was set. */
+    private static final String UNMARKED_EVENT_IDS = "unmarked_event_ids";
 
     /** Marks a password that data format 6 or later has set, so one that is newer than that of any format 5 backup. */
     private static final String PASSWORD_FORMAT = "password_format";
@@ -135,7 +136,22 @@ public final class Accounts {
     private void markAccountsOnSuspectedLoss() {
         accounts.list().stream()
                 .filter(account -> account.has(REGISTRATION_MILLIS) && !account.has(MARKS_EVENTS))
-                .forEach(account -> storeAccount(account.put(MARKS_EVENTS, LATE_MARK), null));
+                .forEach(this::markAccount);
+    }
+
+    private void markAccount(ObjectNode account) {
+        String userId = account.get("user_id").stringValue();
+        ArrayNode eventIds = account.putArray(UNMARKED_EVENT_IDS);
+        for (Room room : context.rooms().getRooms()) {
+            for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
+                    event != null && eventIds.size() < MAX_UNMARKED_EVENT_COUNT;
+                    event = event.getReplacedEvent()) {
+                if (event.getSender().equals(userId)) {
+                    eventIds.add(event.getId().toString());
+                }
+            }
+        }
+        storeAccount(account.put(MARKS_EVENTS, true), null);
     }
 
     /**
@@ -287,14 +303,9 @@ public final class Accounts {
 
     /** Clears {@link #MARKS_EVENTS} in a restored store, because later data may have written a holder's events without it. */
     public static void clearEventMarking(KeyValueStore store) {
-        clearEventMarking(store, _ -> true);
-    }
-
-    private static void clearEventMarking(KeyValueStore store, Predicate<JsonNode> markFilter) {
         JsonTable accounts = new JsonTable(store, Table.ACCOUNTS);
         for (ObjectNode account : accounts.list()) {
-            JsonNode mark = account.remove(MARKS_EVENTS);
-            if (mark != null && markFilter.test(mark)) {
+            if (account.remove(MARKS_EVENTS) != null) {
                 accounts.put(account, account.get("user_id").stringValue());
             }
         }
@@ -308,9 +319,6 @@ public final class Accounts {
             keys.forEach(target::delete);
             source.copyPrefix(table.createKey(), target);
         }
-        // The events that precede a late mark may be missing in target, and would lock their own account on their
-        // return.
-        clearEventMarking(target, mark -> mark.asString().equals(LATE_MARK));
         // A device's number identifies its transactions, so none may be issued twice.
         new Counter(target, Devices.COUNTER_NAME).raiseValue(new Counter(source, Devices.COUNTER_NAME).getValue());
     }
@@ -481,6 +489,12 @@ public final class Accounts {
         return deactivations != null && deactivations.endsMembership(eventId, body, timestamp);
     }
 
+    /** Returns whether a restore has kept a join that {@code member} continues, as a change of the profile does. */
+    public boolean continuesKeptJoin(StateEvent member) {
+        Deactivations deactivations = deactivationsByUser.get(member.getStateKey());
+        return deactivations != null && deactivations.continuesKeptJoin(member);
+    }
+
     /** Returns whether {@code body} is an own member event of {@code userId} that follows the last deactivation. */
     public boolean listsLastDeactivation(String userId, EventBody body) {
         Deactivations deactivations = deactivationsByUser.get(userId);
@@ -490,22 +504,6 @@ public final class Accounts {
     /** Records that the member events {@code eventIds} stay ended after a reactivation of {@code userId}. */
     public void recordEndedEvents(String userId, Collection<EventId> eventIds) {
         updateDeactivations(userId, known -> known.appendEndedEvents(eventIds));
-    }
-
-    /** Returns whether {@code userId} is reactivated, and {@code timestamp} is before the account's loss cutoff. */
-    public boolean precedesLossCutoff(String userId, long timestamp) {
-        Deactivations deactivations = deactivationsByUser.get(userId);
-        return deactivations != null && deactivations.isActive() && timestamp < deactivations.lossCutoffMillis();
-    }
-
-    /** Exempts the invite {@code eventId} from the loss cutoff, unless {@link #MAX_KEPT_INVITE_COUNT} events are kept. */
-    public void recordKeptInvite(String userId, EventId eventId) {
-        if (Objects.requireNonNull(deactivationsByUser.get(userId))
-                        .keptEventIds()
-                        .size()
-                < MAX_KEPT_INVITE_COUNT) {
-            updateDeactivations(userId, known -> known.appendKeptEvents(List.of(eventId)));
-        }
     }
 
     /** Lowers a loss cutoff that is in the future after a backward clock step, because it would end new memberships. */
@@ -678,12 +676,20 @@ public final class Accounts {
 
     private static boolean precedesRegistration(StoredEvent event, ObjectNode account) {
         long registrationMillis = account.get(REGISTRATION_MILLIS).longValue();
-        return (event.getTimestamp() < registrationMillis
-                        || (account.has(MARKS_EVENTS) && event.getBody().erasure() == null))
+        return (event.getTimestamp() < registrationMillis || requiresMark(event, account))
                 && Contents.parseContent(event.getBody())
                                 .path(REGISTRATION_CONTENT_KEY)
                                 .longValue(-1)
                         != registrationMillis;
+    }
+
+    private static boolean requiresMark(StoredEvent event, ObjectNode account) {
+        return account.has(MARKS_EVENTS)
+                && event.getBody().erasure() == null
+                && account.path(UNMARKED_EVENT_IDS)
+                        .valueStream()
+                        .map(JsonNode::stringValue)
+                        .noneMatch(event.getId().toString()::equals);
     }
 
     private static boolean isOwnMemberEvent(EventBody body) {

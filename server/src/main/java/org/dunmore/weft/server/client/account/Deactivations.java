@@ -5,8 +5,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -18,8 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param ids the IDs of the latest deactivations, oldest first
  * @param endedEventIds the ended member events that cannot list an ID: invites, and joins that may be erased
- * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost
- *     it, and the invites that follow the reactivation although their timestamps precede the loss cutoff
+ * @param keptEventIds the member events that lack the last ID only because the data that they were written on had lost it
  * @param lossCutoffMillis the time of the last deactivation or reactivation on data that may have lacked events, or of
  *     a loss in an earlier run, or 0. It ends the earlier invites and erased joins, which no reactivation could record
  * @param isActive whether a reactivation has followed the last deactivation
@@ -168,6 +169,17 @@ record Deactivations(
         }
         return !keptEventIds.contains(eventId.toString())
                 && (isOrderKnown(body) ? !isListedIn(body) : (isConfirmed() || timestamp < lossCutoffMillis));
+    }
+
+    boolean continuesKeptJoin(StateEvent member) {
+        return !keptEventIds.isEmpty()
+                && Stream.iterate(
+                                member,
+                                event -> event != null && event.getMembership() == Membership.JOIN,
+                                StateEvent::getReplacedEvent)
+                        .map(event -> event.getId().toString())
+                        .takeWhile(eventId -> !endedEventIds.contains(eventId))
+                        .anyMatch(keptEventIds::contains);
     }
 
     /** Returns whether {@code body} shows if it precedes or follows the last deactivation. */

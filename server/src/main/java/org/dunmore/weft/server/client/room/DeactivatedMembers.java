@@ -15,13 +15,11 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
-import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.slf4j.Logger;
@@ -63,7 +61,6 @@ final class DeactivatedMembers {
                 .setHiddenMemberPredicate(
                         (room, member) -> accounts.isReactivated(member.getStateKey()) && isEnded(room, member));
         context.rooms().addTypeListener(EventTypes.MEMBER, this::forgetEndedJoin);
-        context.rooms().addTypeListener(EventTypes.MEMBER, this::keepNewInvite);
         var _ = context.eventLoop().scheduleWithFixedDelay(this::sweepRooms, 0, SWEEP_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -79,41 +76,6 @@ final class DeactivatedMembers {
         if (replaced != null && replaced.getMembership() == Membership.JOIN && isEnded(room, replaced)) {
             memberships.markForgotten(room, userId, event.getPosition() + 1);
         }
-    }
-
-    /**
-     * Exempts an invite from the loss cutoff if it cannot be a lost one: this server has followed its room since before the
-     * cutoff, and has compared it with every server.
-     */
-    private void keepNewInvite(Room room, StoredEvent event) {
-        String userId = event.getBody().stateKey();
-        if (userId == null || !accounts.precedesLossCutoff(userId, event.getTimestamp())) {
-            return;
-        }
-        StateEvent member = room.getStateGraph().getStateEvent(event.getFrontierAfter(), EventTypes.MEMBER, userId);
-        if (member != null
-                && member.getId().equals(event.getId())
-                && member.getMembership() == Membership.INVITE
-                && isComparedWithAllServers(room)
-                && hasLocalJoinBeforeCutoff(room, userId)) {
-            accounts.recordKeptInvite(userId, event.getId());
-        }
-    }
-
-    /** A server stays uncompared after the timeout that ends the recovery. */
-    private boolean isComparedWithAllServers(Room room) {
-        RecoveryStatus status = context.gateway().getRecovery().getStatus();
-        return !mayLackEvents(room.getId())
-                && !status.recovering()
-                && status.uncomparedServerNames().isEmpty();
-    }
-
-    private boolean hasLocalJoinBeforeCutoff(Room room, String userId) {
-        return !room.getCurrentState()
-                .listEvents(event -> event.getMembership() == Membership.JOIN
-                        && Identifiers.isUserOfServer(event.getStateKey(), context.serverName())
-                        && accounts.precedesLossCutoff(userId, event.getTimestamp()))
-                .isEmpty();
     }
 
     private void sweepRooms() {
@@ -212,6 +174,7 @@ final class DeactivatedMembers {
         String userId = member.getStateKey();
         EventBody body = room.getEvent(member.getPosition()).getBody();
         return accounts.isMembershipEnded(userId, member.getId(), body, member.getTimestamp())
+                && !accounts.continuesKeptJoin(member)
                 && (accounts.isMembershipEnded(userId, member.getId(), body, Long.MAX_VALUE)
                         || !followsReactivation(room, member));
     }
