@@ -1,0 +1,7 @@
+# A network with hostile servers heals late through one pair (open)
+
+Found by `./weft scenario sweep --seeds 91001-91300` at 2070d4e, as its only break of P4. In network 91161, six of 37 servers are hostile: one floods with requests, two trickle, one forges and two backdate. With one pair connecting the sides, the tips still differ after 90 s, for a floor of 6.4 s.
+
+- **Cause.** Not traced. No fix was tried.
+- **The other misses of the 300.** The heal target in 7, bytes in 28, delivery in a heal in 159, and delivery in a split in 77. No honest server was penalized.
+- **Test.** None.
