@@ -43,7 +43,10 @@ public final class Database implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-    private static final int FORMAT_VERSION = 6;
+    private static final int FORMAT_VERSION = 7;
+
+    /** From this version on, {@link RunHistory} tells a backup from a directory that has lost its {@link CommitMarker}. */
+    private static final int RUN_HISTORY_FORMAT_VERSION = 6;
 
     /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
     static final int MIN_FORMAT_VERSION = 3;
@@ -535,7 +538,9 @@ public final class Database implements AutoCloseable {
         if (version == 0) {
             return mode == Mode.VERIFY;
         }
-        return version == FORMAT_VERSION && hadIdentityFile && RunHistory.hasOpenRun(new OverlayStore(this));
+        return version >= RUN_HISTORY_FORMAT_VERSION
+                && hadIdentityFile
+                && RunHistory.hasOpenRun(new OverlayStore(this));
     }
 
     /** A backup has no marker. */

@@ -19,13 +19,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Opens what the releases with data formats 3 and 5 wrote. scripts/create-upgrade-fixture.py made the archives. */
+/** Opens what the releases with data formats 3, 5 and 6 wrote. scripts/create-upgrade-fixture.py made the archives. */
 class UpgradeTest {
     @TempDir
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"format-3, 2, false", "format-3, 2, true", "format-5-damaged, 4, false", "format-5-damaged, 4, true"})
+    @CsvSource({
+        "format-3, 2, false",
+        "format-3, 2, true",
+        "format-5-damaged, 4, false",
+        "format-5-damaged, 4, true",
+        "format-6, 2, false",
+        "format-6, 2, true"
+    })
     void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean fromBackup) throws Exception {
         extractFixture(archiveName);
         JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected.json"));
