@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation;
 
+import org.dunmore.weft.federation.RoomGateway.EndedInvite;
+import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -331,7 +333,9 @@ public final class Node implements Protocol, RoomGateway {
             return CompletableFuture.completedFuture(null);
         }
         return joinFetcher.prepareJoin(
-                roomId, userId, inviteInbox.listInvitingServers(userId, roomId), candidateServers);
+                roomId, userId, inviteInbox.listInvitingServers(userId, roomId), candidateServers)
+ .thenCompose(_ -> getInvites(userId).stream().filter(invite -> invite.roomId().equals(roomId)).findAny()
+ .map(invite -> joinFetcher.awaitInvite(roomId, userId, invite.eventId())).orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.gateway;
 
+import java.util.function.BooleanSupplier;
+import org.dunmore.weft.core.auth.Membership;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -42,6 +44,9 @@ public final class JoinFetcher {
 
     /** The history that a server stores to decline an invite: about 250 KB of ordinary messages. */
     private static final int MAX_DECLINE_EVENT_COUNT = 5000;
+
+    /** How long a join waits for the room's links to bring an invite that its server has delivered directly. */
+    private static final long INVITE_TIMEOUT_MILLIS = 15_000;
 
     private static final long POLL_MILLIS = 50;
     private static final long CHECK_INTERVAL_MILLIS = 1000;
@@ -136,6 +141,31 @@ public final class JoinFetcher {
     public CompletableFuture<Void> prepareJoin(
             RoomId roomId, String userId, List<String> invitingServers, List<String> candidateServers) {
         return fetchHistory(new Join(roomId, userId, invitingServers, candidateServers, null));
+    }
+
+    /** Completes once the room holds the event {@code inviteId} or admits {@code userId} without it, or after a timeout. */
+    public CompletableFuture<Void> awaitInvite(RoomId roomId, String userId, EventId inviteId) {
+        CompletableFuture<Void> future = new CompletableFuture<>();
+        long deadlineMillis = context.scheduler().getNow() + INVITE_TIMEOUT_MILLIS;
+        completeWhen(future, () -> context.scheduler().getNow() >= deadlineMillis || !lacksInvite(roomId, userId, inviteId));
+        return future;
+    }
+
+    private boolean lacksInvite(RoomId roomId, String userId, EventId inviteId) {
+        Room room = context.rooms().findRoom(roomId);
+        if (room == null || !isJoined(roomId) || room.findPosition(inviteId) >= 0) {
+            return false;
+        }
+        Membership membership = room.getCurrentState().getMembership(userId);
+        return membership != Membership.INVITE && membership != Membership.JOIN && !room.getCurrentState().getJoinRule().equals("public");
+    }
+
+    private void completeWhen(CompletableFuture<Void> future, BooleanSupplier condition) {
+        if (condition.getAsBoolean()) {
+            future.complete(null);
+        } else {
+            context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, () -> completeWhen(future, condition));
+        }
     }
 
     public CompletableFuture<Void> prepareDecline(

@@ -1,5 +1,8 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.auth.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -69,6 +72,22 @@ class InviteTest {
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
         assertThat(listInvites(fixture.getUser(2))).isEmpty();
+    }
+
+    @Test
+    void secondInviteeOfAServerJoinsAsSoonAsTheInviteIsListed() {
+        Fixture fixture = Fixture.createFixture(new Simulation(1, 2), 1);
+        Simulation simulation = fixture.simulation();
+        fixture.setJoinRule("invite");
+        for (int index = 0; index < 4; index++) {
+            SimulatedUser invitee = fixture.getServer(1).getUser("invitee" + index);
+            var _ = fixture.getUser(0).setMembership(fixture.roomId(), invitee, "invite");
+            simulation.runUntil(() -> isInviteListed(invitee, fixture.roomId()), 10_000, () -> "no invite of " + invitee);
+
+            simulation.awaitResult(invitee.joinRoom(fixture.roomId()));
+
+            assertThat(fixture.getRoom(1).getCurrentState().getMembership(invitee.id())).isEqualTo(Membership.JOIN);
+        }
     }
 
     @Test
@@ -190,5 +209,10 @@ class InviteTest {
                         () -> listCauses(fixture).equals(List.of(expected)),
                         Simulation.CONVERGENCE_MILLIS,
                         () -> "the causes are " + listCauses(fixture));
+    }
+
+    private static boolean isInviteListed(SimulatedUser user, RoomId roomId) {
+        Room room = user.server().findRoom(roomId);
+        return !listInvites(user).isEmpty() || (room != null && room.getCurrentState().getMembership(user.id()) == Membership.INVITE);
     }
 }
