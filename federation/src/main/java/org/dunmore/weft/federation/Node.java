@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation;
 
-import org.dunmore.weft.federation.RoomGateway.EndedInvite;
-import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -25,6 +23,8 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.RoomGateway.EndedInvite;
+import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.bundle.Bundles;
@@ -50,6 +50,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.pull.Pulls;
 import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomComparison;
@@ -94,6 +95,7 @@ public final class Node implements Protocol, RoomGateway {
     private final JoinFetcher joinFetcher;
     private final InviteInbox inviteInbox;
     private final Outbox outbox;
+    private final Pulls pulls;
     private final OwnEventDelivery ownEvents;
     private final Relays relays;
     private final MemberEventDelivery memberEvents;
@@ -125,6 +127,7 @@ public final class Node implements Protocol, RoomGateway {
         peers = new PeerManager(context, new PeerListener());
         relays = new Relays(context, peers);
         outbox = new Outbox(scheduler, peers);
+        pulls = new Pulls(context, outbox);
         ownEvents = new OwnEventDelivery(context, outbox);
         replicator = new Replicator(
                 context,
@@ -155,6 +158,7 @@ public final class Node implements Protocol, RoomGateway {
                 replicator,
                 inviteInbox,
                 memberEvents,
+                pulls,
                 recovery,
                 transfers,
                 () -> requireNonNull(eraser));
@@ -332,10 +336,13 @@ public final class Node implements Protocol, RoomGateway {
         if (bundles.canAnswerInviteOffline(roomId, userId)) {
             return CompletableFuture.completedFuture(null);
         }
-        return joinFetcher.prepareJoin(
-                roomId, userId, inviteInbox.listInvitingServers(userId, roomId), candidateServers)
- .thenCompose(_ -> getInvites(userId).stream().filter(invite -> invite.roomId().equals(roomId)).findAny()
- .map(invite -> joinFetcher.awaitInvite(roomId, userId, invite.eventId())).orElseGet(() -> CompletableFuture.completedFuture(null)));
+        return joinFetcher
+                .prepareJoin(roomId, userId, inviteInbox.listInvitingServers(userId, roomId), candidateServers)
+                .thenCompose(_ -> getInvites(userId).stream()
+                        .filter(invite -> invite.roomId().equals(roomId))
+                        .findAny()
+                        .map(invite -> joinFetcher.awaitInvite(roomId, userId, invite.eventId()))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
     @Override
@@ -505,6 +512,9 @@ public final class Node implements Protocol, RoomGateway {
                 case Message.ErasureReceipt notice
                 when !notice.settled() && notice.proof() != null -> {
                     return requireNonNull(eraser).handleNotice(connection, notice);
+                }
+                case Message.Pull pull -> {
+                    return pulls.handleMessage(connection, pull);
                 }
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {

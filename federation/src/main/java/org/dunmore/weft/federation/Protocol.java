@@ -25,6 +25,7 @@ public interface Protocol {
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
+            Message.Pull.FEATURE,
             PROOF_NOTICES_FEATURE,
             Message.Hello.RANKED_ROOMS_FEATURE);
 

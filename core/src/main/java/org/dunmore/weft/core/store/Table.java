@@ -73,6 +73,7 @@ public enum Table {
     BUNDLE_HEADS(0x4D),
     BUNDLE_RECEIPTS(0x4E),
     FIRST_DESCRIPTORS(0x4F),
+    BUNDLE_PULLS(0xC0),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

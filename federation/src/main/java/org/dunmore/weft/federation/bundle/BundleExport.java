@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -47,6 +48,8 @@ public final class BundleExport {
     /** The invites that the bundle carries or withdraws. */
     private final Set<EventId> inviteIds = new HashSet<>();
 
+    private final ArrayDeque<Supplier<List<Message.Pull>>> pullParts;
+
     private int inviteCount;
     private final boolean recipientHadLoss;
     private int proofCursor;
@@ -62,6 +65,7 @@ public final class BundleExport {
         this.wholeHistory = wholeHistory;
         serverName = recipient.name();
         cipher = BundleCipher.createForWriting(recipient.key());
+        pullParts = new ArrayDeque<>(bundles.pulls.listBundleParts(serverName));
         unexaminedRooms = new ArrayDeque<>(bundles.replicator.getReplicas());
         records.add(BundleRecord.createWriterRecord(bundles.context.identity(), cipher));
         Long ownLossId = bundles.recovery.findLossId();
@@ -142,6 +146,8 @@ public final class BundleExport {
             addProofPage();
         } else if (!noticeRooms.isEmpty()) {
             addNotices();
+        } else if (!pullParts.isEmpty()) {
+            pullParts.remove().get().forEach(message -> records.add(BundleRecord.fromMessage(message)));
         } else {
             ended = true;
             // The requests follow the rooms, because the answer depends on the recipient's removal.

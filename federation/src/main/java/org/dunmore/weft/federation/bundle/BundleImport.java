@@ -161,6 +161,7 @@ public final class BundleImport {
         String writer = writerName;
         if (writer == null) {
             writerName = authenticateWriter(record.type(), payload);
+            bundles.pulls.deleteBundleRequests(writerName);
             return;
         }
         switch (record.type()) {
@@ -259,6 +260,10 @@ public final class BundleImport {
             }
             case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
             case Message.ProofList page -> bundles.eraser.get().applyProofPage(page);
+            case Message.Pull pull -> {
+                finishRoom();
+                bundles.pulls.applyBundleMessage(writer, pull);
+            }
             case Message.Heads heads -> {
                 finishRoom();
                 if (!unreadRoomIds.remove(heads.roomId())) {

@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.gateway.InviteInbox;
 import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.pull.Pulls;
 import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -26,6 +27,7 @@ public final class Bundles {
     final KnownHoldings holdings;
     final InviteReceipts receipts;
     final MemberEventDelivery memberEvents;
+    final Pulls pulls;
     final Supplier<Eraser> eraser;
     final ErasureReceipts erasureReceipts;
     final RoomRecovery recovery;
@@ -39,6 +41,7 @@ public final class Bundles {
             Replicator replicator,
             InviteInbox inbox,
             MemberEventDelivery memberEvents,
+            Pulls pulls,
             RoomRecovery recovery,
             IncompleteTransfers transfers,
             Supplier<Eraser> eraser) {
@@ -47,6 +50,7 @@ public final class Bundles {
         this.replicator = replicator;
         this.inbox = inbox;
         this.memberEvents = memberEvents;
+        this.pulls = pulls;
         this.eraser = eraser;
         this.recovery = recovery;
         this.transfers = transfers;

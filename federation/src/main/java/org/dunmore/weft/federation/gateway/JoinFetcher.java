@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.gateway;
 
-import java.util.function.BooleanSupplier;
-import org.dunmore.weft.core.auth.Membership;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -15,7 +13,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -147,7 +147,8 @@ public final class JoinFetcher {
     public CompletableFuture<Void> awaitInvite(RoomId roomId, String userId, EventId inviteId) {
         CompletableFuture<Void> future = new CompletableFuture<>();
         long deadlineMillis = context.scheduler().getNow() + INVITE_TIMEOUT_MILLIS;
-        completeWhen(future, () -> context.scheduler().getNow() >= deadlineMillis || !lacksInvite(roomId, userId, inviteId));
+        completeWhen(
+                future, () -> context.scheduler().getNow() >= deadlineMillis || !lacksInvite(roomId, userId, inviteId));
         return future;
     }
 
@@ -157,14 +158,17 @@ public final class JoinFetcher {
             return false;
         }
         Membership membership = room.getCurrentState().getMembership(userId);
-        return membership != Membership.INVITE && membership != Membership.JOIN && !room.getCurrentState().getJoinRule().equals("public");
+        return membership != Membership.INVITE
+                && membership != Membership.JOIN
+                && !room.getCurrentState().getJoinRule().equals("public");
     }
 
     private void completeWhen(CompletableFuture<Void> future, BooleanSupplier condition) {
         if (condition.getAsBoolean()) {
             future.complete(null);
         } else {
-            context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, () -> completeWhen(future, condition));
+            context.scheduler()
+                    .scheduleAction(context.scheduler().getNow() + POLL_MILLIS, () -> completeWhen(future, condition));
         }
     }
 

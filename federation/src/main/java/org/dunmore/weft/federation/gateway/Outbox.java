@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
     private static final long DEMAND_INTERVAL_MILLIS = 1000;
+    private static final long HELLO_POLL_MILLIS = 20;
 
     /** How long after a connection the deliveries that await the recipient's upgrade request the next one. */
     private static final long UPGRADE_CHECK_INTERVAL_MILLIS = 3_600_000;
@@ -240,6 +241,10 @@ public final class Outbox {
         }
 
         private void fillWindow(Delivery.Kind kind, Window window) {
+            if (kind.dependsOnFeatures() && !requireNonNull(connection).hasReceivedHello()) {
+                alarm.wakeAfter(HELLO_POLL_MILLIS);
+                return;
+            }
             while (window.sentCount < kind.windowSize
                     && !window.waiting.isEmpty()
                     && messageBudget.tryAcquire(scheduler.getNow())) {

@@ -182,6 +182,10 @@ public final class Connection {
         return liveness.getLastHeardMillis() >= millis;
     }
 
+    public boolean hasReceivedHello() {
+        return features != null;
+    }
+
     /** Returns whether the peer has named the optional protocol feature {@code name}. */
     public boolean hasFeature(String name) {
         return features != null && features.contains(name);

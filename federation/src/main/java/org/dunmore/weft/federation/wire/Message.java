@@ -319,6 +319,33 @@ public sealed interface Message {
         }
     }
 
+    /** One step of the exchange in which a server asks for state of rooms that it does not follow. */
+    record Pull(RoomId roomId, PullSubject subject, PullStep step, byte[] payload) implements Answer {
+        public static final String FEATURE = "pulls";
+        public static final int MAX_BYTES = 448 << 10;
+
+        @Override
+        public EventId eventId() {
+            return roomId.createEventId();
+        }
+    }
+
+    /** Selects the format of the payloads of a {@link Pull}. */
+    enum PullSubject {
+        INVITES,
+        PROOFS
+    }
+
+    enum PullStep {
+        /** The sender's answer may have changed. */
+        NOTICE,
+        NOTICE_RECEIPT,
+        REQUEST,
+        ANSWER,
+        /** The sender cannot answer yet, so the request must be repeated. */
+        RETRY
+    }
+
     /** What became of an invite at its user's server. */
     enum InviteStatus {
         /** The user has the invite, or has answered it. */

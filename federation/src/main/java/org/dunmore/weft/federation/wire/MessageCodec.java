@@ -161,6 +161,11 @@ public final class MessageCodec {
                                 m.proofs(),
                                 writeHeader(63, m, out).writeVarint(m.cursor()).writeBoolean(m.settled()))
                         .writeVarint(m.nextCursor());
+            case Message.Pull m -> {
+                writeEnum(m.subject(), writeHeader(112, m, out));
+                writeEnum(m.step(), out);
+                out.writeSizedBytes(m.payload());
+            }
             case Message.Media m -> MediaCodec.encode(m.body(), out);
             case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
@@ -301,6 +306,12 @@ public final class MessageCodec {
                 new Message.NearMembersQuery(
                         RoomId.read(in), in.readVarint(), in.readString(Identifiers.MAX_BYTES, "user ID length"));
             case 64, 65, 66, 67, 68 -> new Message.Media(MediaCodec.decode(type, in));
+            case 112 ->
+                new Message.Pull(
+                        RoomId.read(in),
+                        readEnum(Message.PullSubject.values(), in),
+                        readEnum(Message.PullStep.values(), in),
+                        in.readSizedBytes(Message.Pull.MAX_BYTES, "payload length"));
             default -> new Unknown(type);
         };
     }

@@ -109,6 +109,7 @@ class MessageCodecTest {
             new Message.InviteReceipt(room, id, Message.InviteStatus.INBOX_FULL),
             new Message.InviteRedaction(new Invite(room, id, List.of())),
             new Message.ErasureRequest(room, id),
+            new Message.Pull(room, Message.PullSubject.PROOFS, Message.PullStep.ANSWER, bytes),
             new Message.ProofListRequest(room, 7),
             new Message.ProofList(room, 7, true, List.of(new ProofEntry(id, new ErasureProof(new byte[64], bytes))), 9),
             new Message.ErasureReceipt(room, id, false, null),

@@ -1,8 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.auth.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -11,8 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite.Cause;
@@ -82,11 +82,13 @@ class InviteTest {
         for (int index = 0; index < 4; index++) {
             SimulatedUser invitee = fixture.getServer(1).getUser("invitee" + index);
             var _ = fixture.getUser(0).setMembership(fixture.roomId(), invitee, "invite");
-            simulation.runUntil(() -> isInviteListed(invitee, fixture.roomId()), 10_000, () -> "no invite of " + invitee);
+            simulation.runUntil(
+                    () -> isInviteListed(invitee, fixture.roomId()), 10_000, () -> "no invite of " + invitee);
 
             simulation.awaitResult(invitee.joinRoom(fixture.roomId()));
 
-            assertThat(fixture.getRoom(1).getCurrentState().getMembership(invitee.id())).isEqualTo(Membership.JOIN);
+            assertThat(fixture.getRoom(1).getCurrentState().getMembership(invitee.id()))
+                    .isEqualTo(Membership.JOIN);
         }
     }
 
@@ -213,6 +215,7 @@ class InviteTest {
 
     private static boolean isInviteListed(SimulatedUser user, RoomId roomId) {
         Room room = user.server().findRoom(roomId);
-        return !listInvites(user).isEmpty() || (room != null && room.getCurrentState().getMembership(user.id()) == Membership.INVITE);
+        return !listInvites(user).isEmpty()
+                || (room != null && room.getCurrentState().getMembership(user.id()) == Membership.INVITE);
     }
 }
