@@ -40,7 +40,13 @@ public final class AuthRules {
             Membership senderMembership,
             Membership targetMembership) {
         return switch (change.kind()) {
-            case CREATE, UNFEDERATED_CREATE, RANKED_CREATE, UNFEDERATED_RANKED_CREATE, INITIAL_JOIN -> null;
+            case CREATE,
+                    UNFEDERATED_CREATE,
+                    RANKED_CREATE,
+                    UNFEDERATED_RANKED_CREATE,
+                    REGISTER_CREATE,
+                    UNFEDERATED_REGISTER_CREATE,
+                    INITIAL_JOIN -> null;
             case MEMBER -> findMemberViolation(change, levels, joinRule, senderMembership, targetMembership);
             case USER_SEAL, SERVER_SEAL ->
                 senderMembership == Membership.JOIN

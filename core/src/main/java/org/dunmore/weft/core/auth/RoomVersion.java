@@ -9,7 +9,9 @@ public enum RoomVersion {
     /** The legacy or the causal replay, by event format. */
     MATRIX_12("12"),
     /** The ranked replay. The authorization rules are those of {@link #MATRIX_12}. */
-    WEFT_1("org.dunmore.weft.1");
+    WEFT_1("org.dunmore.weft.1"),
+    /** Each level, threshold and membership is its own register (docs/registers.md). */
+    WEFT_2("org.dunmore.weft.2");
 
     private final String identifier;
 

@@ -3,6 +3,7 @@ package org.dunmore.weft.core.auth;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the authorization rules need of a state event.
@@ -42,10 +43,37 @@ public record StateChange(
         OTHER,
         /** A create event of {@link RoomVersion#WEFT_1}. */
         RANKED_CREATE,
-        UNFEDERATED_RANKED_CREATE;
+        UNFEDERATED_RANKED_CREATE,
+        /** A create event of {@link RoomVersion#WEFT_2}. */
+        REGISTER_CREATE,
+        UNFEDERATED_REGISTER_CREATE;
+
+        static Kind getCreateKind(RoomVersion version, boolean isFederated) {
+            return switch (version) {
+                case MATRIX_12 -> isFederated ? CREATE : UNFEDERATED_CREATE;
+                case WEFT_1 -> isFederated ? RANKED_CREATE : UNFEDERATED_RANKED_CREATE;
+                case WEFT_2 -> isFederated ? REGISTER_CREATE : UNFEDERATED_REGISTER_CREATE;
+            };
+        }
+
+        /** Returns the version that a create event of this kind selects, or null for any other event. */
+        public @Nullable RoomVersion findRoomVersion() {
+            return switch (this) {
+                case CREATE, UNFEDERATED_CREATE -> RoomVersion.MATRIX_12;
+                case RANKED_CREATE, UNFEDERATED_RANKED_CREATE -> RoomVersion.WEFT_1;
+                case REGISTER_CREATE, UNFEDERATED_REGISTER_CREATE -> RoomVersion.WEFT_2;
+                default -> null;
+            };
+        }
+
+        boolean isUnfederatedCreate() {
+            return this == UNFEDERATED_CREATE
+                    || this == UNFEDERATED_RANKED_CREATE
+                    || this == UNFEDERATED_REGISTER_CREATE;
+        }
 
         public boolean hasPowerLevels() {
-            return this == CREATE || this == UNFEDERATED_CREATE || isRankedCreate() || this == POWER_LEVELS;
+            return findRoomVersion() != null || this == POWER_LEVELS;
         }
 
         public boolean isRankedCreate() {

@@ -35,12 +35,9 @@ public final class StateChangeParser {
         JsonNode version = content.get("room_version");
         RoomVersion roomVersion = version == null ? RoomVersion.MATRIX_12 : RoomVersion.findVersion(getText(version));
         requireRule(roomVersion != null, "room_version is not supported");
-        Kind federatedKind = roomVersion == RoomVersion.WEFT_1 ? Kind.RANKED_CREATE : Kind.CREATE;
-        Kind unfederatedKind =
-                roomVersion == RoomVersion.WEFT_1 ? Kind.UNFEDERATED_RANKED_CREATE : Kind.UNFEDERATED_CREATE;
         StateKey sender = keys.internUser(body.sender(), "sender");
         return new StateChange(
-                isFederated(body) ? federatedKind : unfederatedKind,
+                Kind.getCreateKind(requireNonNull(roomVersion), isFederated(body)),
                 keys.getKey(StateKeyTable.CREATE_INDEX),
                 sender,
                 sender,
@@ -61,7 +58,7 @@ public final class StateChangeParser {
         String stateKey = requireNonNull(body.stateKey());
         requireRule(!type.equals(EventTypes.CREATE), AuthRules.CREATE_NOT_ROOT);
         requireRule(
-                (create.kind() != Kind.UNFEDERATED_CREATE && create.kind() != Kind.UNFEDERATED_RANKED_CREATE)
+                !create.kind().isUnfederatedCreate()
                         || Identifiers.getServerName(body.sender())
                                 .equals(Identifiers.getServerName(
                                         create.sender().stateKey())),

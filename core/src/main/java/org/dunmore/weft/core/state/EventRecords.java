@@ -1,11 +1,14 @@
 package org.dunmore.weft.core.state;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -57,7 +60,7 @@ final class EventRecords {
     private final Consumer<StateEvent> decodeListener;
     private final List<StateEvent> uncommittedEvents = new ArrayList<>(0);
     private int size;
-    private boolean hasRankedRoot;
+    private RoomVersion rootVersion = RoomVersion.MATRIX_12;
 
     /** {@code decodeListener} must give the power levels of an event their table source. */
     EventRecords(
@@ -80,7 +83,12 @@ final class EventRecords {
     }
 
     boolean isRanked() {
-        return size > 0 && hasRankedRoot;
+        return getRoomVersion() == RoomVersion.WEFT_1;
+    }
+
+    /** Returns {@link RoomVersion#MATRIX_12} while the room has no root. */
+    RoomVersion getRoomVersion() {
+        return size > 0 ? rootVersion : RoomVersion.MATRIX_12;
     }
 
     int getField(int index, int field) {
@@ -150,7 +158,7 @@ final class EventRecords {
             EventId id, int position, long storedTimestamp, StateChange change, int frontierBefore, int replaced) {
         int index = size++;
         if (index == 0) {
-            hasRankedRoot = change.kind().isRankedCreate();
+            rootVersion = requireNonNull(change.kind().findRoomVersion());
         }
         fields.ensureSize(getOffset(size));
         int keyIndex = change.key().index();

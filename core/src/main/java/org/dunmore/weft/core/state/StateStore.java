@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * several elements is stored once a state event follows it. So a state that left the cache is rebuilt without resolving
  * its history again.
  */
-final class StateStore {
+final class StateStore implements FrontierStates {
     private static final int MAX_CACHED_STATES = 1024;
 
     /** Limits the temporary heap of a rebuild. */
@@ -63,7 +63,8 @@ final class StateStore {
                 RoomState.EMPTY);
     }
 
-    RoomState getState(int frontier) {
+    @Override
+    public RoomState getState(int frontier) {
         RoomState state = states.get(frontier);
         if (state == null && isRebuildable(frontier)) {
             state = states.getOrRebuild(frontier, this::applyDeltas);
@@ -75,8 +76,8 @@ final class StateStore {
     }
 
     /** Returns the event for {@code keyIndex} in the state of {@code frontier}. Resolves only if it is conflicted. */
-    @Nullable
-    StateEvent getEvent(int frontier, int keyIndex) {
+    @Override
+    public @Nullable StateEvent getEvent(int frontier, int keyIndex) {
         RoomState state = states.get(frontier);
         if (state == null && !FrontierTable.isSingleton(frontier)) {
             StateEvent event = findUnconflictedEvent(frontier, keyIndex);
@@ -87,7 +88,8 @@ final class StateStore {
         return (state == null ? getState(frontier) : state).getByKeyIndex(keyIndex);
     }
 
-    boolean isUnconflicted(int frontier, StateEvent event) {
+    @Override
+    public boolean isUnconflicted(int frontier, StateEvent event) {
         return event.equals(findUnconflictedEvent(frontier, graph.getKeyIndex(event.index)));
     }
 
@@ -122,7 +124,8 @@ final class StateStore {
     }
 
     /** Records the state after the new {@code event}, and the delta of the state before it. */
-    void addEvent(StateEvent event, RoomState stateBefore) {
+    @Override
+    public void addEvent(StateEvent event, RoomState stateBefore) {
         int frontier = event.frontierBefore;
         if (!isRebuildable(frontier)) {
             RoomState base = getStateAfter(table.getNewestElement(frontier));
@@ -147,16 +150,19 @@ final class StateStore {
     }
 
     /** Notes that the delta before the loaded {@code event} is in the store. */
-    void addLoadedEvent(StateEvent event) {
+    @Override
+    public void addLoadedEvent(StateEvent event) {
         followedFrontiers.set(event.frontierBefore);
     }
 
-    void commit() {
+    @Override
+    public void commit() {
         uncommittedDeltas.forEach((frontier, delta) -> store.put(createDeltaKey(frontier), delta));
         uncommittedDeltas.clear();
     }
 
-    void rollback(IntPredicate isRemovedFrontier) {
+    @Override
+    public void rollback(IntPredicate isRemovedFrontier) {
         uncommittedDeltas.keySet().forEach(followedFrontiers::clear);
         uncommittedDeltas.clear();
         states.removeIf(isRemovedFrontier);
