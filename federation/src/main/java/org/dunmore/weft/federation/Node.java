@@ -20,6 +20,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.core.view.RoomView;
@@ -56,6 +57,7 @@ import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomComparison;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.reconcile.UnprovenErasures;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -121,7 +123,7 @@ public final class Node implements Protocol, RoomGateway {
                 identity,
                 trustRoot,
                 settings,
-                store,
+                new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null),
                 new RoomRegistry(store, identity, time::getWallMillis),
                 scheduler);
         peers = new PeerManager(context, new PeerListener());
@@ -187,6 +189,11 @@ public final class Node implements Protocol, RoomGateway {
 
     public RoomRegistry getRooms() {
         return context.rooms();
+    }
+
+    @Override
+    public ReplicatedStore getReplicatedStore() {
+        return context.store();
     }
 
     @Override

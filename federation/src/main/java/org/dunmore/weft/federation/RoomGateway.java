@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
@@ -82,6 +83,9 @@ public interface RoomGateway {
     List<PeerStatus> getPeerStatuses();
 
     RecoveryGate getRecovery();
+
+    /** Returns the store through which replicated tables must be written. */
+    ReplicatedStore getReplicatedStore();
 
     RoomStatus getRoomStatus(RoomId roomId);
 

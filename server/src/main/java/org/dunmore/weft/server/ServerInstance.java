@@ -188,7 +188,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 setup.identity().certificate().name(),
                 eventLoop,
                 pollInterval,
-                committer.getStore(),
+                node.getReplicatedStore(),
                 node.getRooms(),
                 PollingGateway.wrapGateway(node, newDriver),
                 setup.time(),

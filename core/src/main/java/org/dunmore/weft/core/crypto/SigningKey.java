@@ -2,9 +2,13 @@ package org.dunmore.weft.core.crypto;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.crypto.util.PrivateKeyFactory;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 
@@ -58,6 +62,15 @@ public final class SigningKey {
 
     public byte[] toPkcs8() {
         return pkcs8.clone();
+    }
+
+    /** Returns the private seed, which does not depend on the encoding of the key file. */
+    public byte[] extractSeed() {
+        try {
+            return ((Ed25519PrivateKeyParameters) PrivateKeyFactory.createKey(pkcs8)).getEncoded();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public byte[] sign(byte[] message) {

@@ -58,6 +58,13 @@ public interface KeyValueStore {
         });
     }
 
+    /** Returns the keys of {@link #scanPrefix}. */
+    default List<byte[]> listKeys(byte[] prefix) {
+        List<byte[]> keys = new ArrayList<>();
+        scanPrefix(prefix, (key, _) -> keys.add(key));
+        return keys;
+    }
+
     /** Returns the first {@code maxCount} keys in the range of {@link #scan}. */
     default List<byte[]> listKeys(byte[] startKey, byte[] endKey, int maxCount) {
         List<byte[]> keys = new ArrayList<>();

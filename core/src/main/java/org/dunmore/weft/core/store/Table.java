@@ -106,16 +106,51 @@ public enum Table {
     LOST_JOINS(0x76),
     REQUESTED_WITHDRAWALS(0x7B),
 
+    // Server log: 0xA0-0xAF
+    LOG_ID(0xA0, Kind.PRIMARY),
+    LOG_INDEX(0xA1, Kind.PRIMARY),
+    LOG_TOTALS(0xA2),
+    LOG_UNCOPIED(0xA3),
+    LOG_DELETIONS(0xA4),
+    LOG_IMPORTED_TABLES(0xA5),
+    LOG_INBOX(0xA6, Kind.PRIMARY),
+    LOG_REPLICAS(0xA7, Kind.REPLICATED),
+    PREVIOUS_LOGS(0xA8, Kind.REPLICATED),
+    IMPORTED_CREDENTIALS(0xA9, Kind.REPLICATED),
+    ROOM_CHUNKS(0xAA, Kind.REPLICATED),
+    ROOM_ARCHIVE(0xAB),
+    HOSTED_LOGS(0xAC),
+
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81),
     MEDIA_UPLOADS(0x82),
     MEDIA_USAGE(0x83);
 
+    /** Where the rows of a table come from after a loss. */
+    public enum Kind {
+        /** They can be computed or fetched again, or may be lost. */
+        DERIVED,
+        /** Only this disk has them. */
+        PRIMARY,
+        /** They are primary, and the server log copies them to other servers. They must not name room numbers or positions. */
+        REPLICATED
+    }
+
     private final int prefix;
+    private final Kind kind;
 
     Table(int prefix) {
+        this(prefix, Kind.DERIVED);
+    }
+
+    Table(int prefix, Kind kind) {
         this.prefix = prefix;
+        this.kind = kind;
+    }
+
+    public Kind getKind() {
+        return kind;
     }
 
     /** Returns {@code parts[index]} of a key from {@link #createKey}. */

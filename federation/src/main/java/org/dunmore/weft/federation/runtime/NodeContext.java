@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.runtime;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.federation.NodeSettings;
 
 /** What every part of one node shares. */
@@ -11,7 +11,7 @@ public record NodeContext(
         ServerIdentity identity,
         TrustRoot trustRoot,
         NodeSettings settings,
-        KeyValueStore store,
+        ReplicatedStore store,
         RoomRegistry rooms,
         Scheduler scheduler) {
     public String getServerName() {

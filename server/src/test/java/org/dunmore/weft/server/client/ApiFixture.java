@@ -29,8 +29,10 @@ import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.room.RoomAccess;
@@ -108,8 +110,17 @@ final class ApiFixture implements TimeSource, CommitGate {
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
+        gateway.replicatedStore = new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null);
         api = new ClientApi(new ServerContext(
-                config, serverName, EVENT_LOOP, new PollInterval(), store, rooms, gateway, this, this));
+                config,
+                serverName,
+                EVENT_LOOP,
+                new PollInterval(),
+                gateway.replicatedStore,
+                rooms,
+                gateway,
+                this,
+                this));
     }
 
     void restartServer() {

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
@@ -29,6 +30,7 @@ final class FakeGateway implements RoomGateway {
     boolean hidesInvites;
 
     RecoveryGate recovery = new FinishedRecovery();
+    ReplicatedStore replicatedStore;
     int pendingEventCount;
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
@@ -37,6 +39,11 @@ final class FakeGateway implements RoomGateway {
     @Override
     public List<PeerStatus> getPeerStatuses() {
         return peerStatuses;
+    }
+
+    @Override
+    public ReplicatedStore getReplicatedStore() {
+        return replicatedStore;
     }
 
     @Override

@@ -1,0 +1,137 @@
+package org.dunmore.weft.core.serverlog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.Mac;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.store.Table;
+
+/** The keys of one log. Each key of a server has its own log, whose secret is derived from that key. Not thread-safe. */
+public final class LogCipher {
+    /** The limit on a sealed record. */
+    public static final int MAX_SEALED_BYTES = LogRecord.MAX_ROW_BYTES + 1024;
+
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BYTES = 16;
+    private static final byte[] SIGNATURE_CONTEXT = "weft log record v1\0".getBytes(UTF_8);
+
+    private final byte[] secret;
+    private final ServerKey signerKey;
+    private final Mac idMac;
+    private final Mac digestMac;
+    private final SecretKeySpec encryptionKey;
+    private final SecureRandom random = new SecureRandom();
+
+    public LogCipher(byte[] secret, ServerKey signerKey) {
+        this.secret = secret;
+        this.signerKey = signerKey;
+        idMac = createMac(deriveKey(secret, "id"));
+        digestMac = createMac(deriveKey(secret, "digest"));
+        encryptionKey = new SecretKeySpec(deriveKey(secret, "encryption"), "AES");
+    }
+
+    static LogCipher fromServerKey(SigningKey key) {
+        return new LogCipher(deriveKey(key.extractSeed(), "weft log secret v1"), key.getPublicKey());
+    }
+
+    public static long computeLogId(ServerKey key) {
+        return ByteReader.getLong(key.toBytes(), 0);
+    }
+
+    public long getLogId() {
+        return computeLogId(signerKey);
+    }
+
+    byte[] getSecret() {
+        return secret;
+    }
+
+    /** A chunk's ID starts with its position in the room, so that an interrupted transfer leaves a prefix of each room. */
+    RecordId computeRecordId(byte[] key) {
+        ByteReader hash = new ByteReader(idMac.doFinal(key));
+        long high = Table.ROOM_CHUNKS.containsKey(key)
+                ? RecordId.FIRST_CHUNK.high() | ((long) Table.getKeyPart(key, 0) << 24) | (hash.readLong() >>> 40)
+                : hash.readLong() >>> 8;
+        return new RecordId(high, hash.readLong());
+    }
+
+    long computeDigest(byte[] bytes) {
+        return ByteReader.getLong(digestMac.doFinal(bytes), 0);
+    }
+
+    /** Signs and encrypts {@code record}. */
+    byte[] sealRecord(LogRecord record, SigningKey signingKey) {
+        byte[] encoded = record.encodeRecord();
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        byte[] plaintext = new ByteWriter()
+                .writeBytes(signingKey.sign(getSignedBytes(encoded)))
+                .writeBytes(encoded)
+                .toByteArray();
+        return new ByteWriter()
+                .writeBytes(nonce)
+                .writeBytes(applyCipher(Cipher.ENCRYPT_MODE, nonce, plaintext))
+                .toByteArray();
+    }
+
+    /** Throws {@link MalformedDataException} unless the key of this log has sealed {@code sealed}. */
+    public LogRecord openRecord(byte[] sealed) {
+        if (sealed.length < NONCE_BYTES + TAG_BYTES) {
+            throw new MalformedDataException("sealed record has only " + sealed.length + " bytes");
+        }
+        ByteReader input = new ByteReader(sealed);
+        ByteReader plaintext = new ByteReader(
+                applyCipher(Cipher.DECRYPT_MODE, input.readBytes(NONCE_BYTES), input.readBytes(input.getRemaining())));
+        byte[] signature = plaintext.readBytes(Ed25519.SIGNATURE_BYTES);
+        byte[] encoded = plaintext.readBytes(plaintext.getRemaining());
+        if (!Ed25519.verifySignature(signerKey, getSignedBytes(encoded), signature)) {
+            throw new MalformedDataException("record is not signed by key " + signerKey);
+        }
+        return LogRecord.read(new ByteReader(encoded));
+    }
+
+    private byte[] applyCipher(int mode, byte[] nonce, byte[] input) {
+        try {
+            Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+            cipher.init(mode, encryptionKey, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
+            return cipher.doFinal(input);
+        } catch (AEADBadTagException e) {
+            throw new MalformedDataException("record is not encrypted with the secret of this log", e);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("AES-GCM failed on " + input.length + " bytes", e);
+        }
+    }
+
+    private static byte[] getSignedBytes(byte[] encoded) {
+        return new ByteWriter()
+                .writeBytes(SIGNATURE_CONTEXT)
+                .writeBytes(Sha256.hash(encoded))
+                .toByteArray();
+    }
+
+    private static byte[] deriveKey(byte[] keyMaterial, String label) {
+        return createMac(keyMaterial).doFinal(label.getBytes(UTF_8));
+    }
+
+    private static Mac createMac(byte[] key) {
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+            return mac;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK has no HMAC-SHA-256", e);
+        }
+    }
+}

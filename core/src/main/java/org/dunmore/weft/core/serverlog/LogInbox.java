@@ -1,0 +1,77 @@
+package org.dunmore.weft.core.serverlog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/** The records of the data that a restore has replaced. The next start merges them as it does those of a replica. */
+public final class LogInbox {
+    private static final int BATCH_RECORD_COUNT = 256;
+
+    private LogInbox() {}
+
+    /**
+     * Copies the log of {@code source} to the inbox of a stopped server.
+     *
+     * @param batchWriter applies one batch of writes to that server's store
+     */
+    public static void copyRecords(
+            KeyValueStore source, SigningKey serverKey, Consumer<Consumer<KeyValueStore>> batchWriter) {
+        LogCipher cipher = LogImport.findIndexCipher(source, LogCipher.fromServerKey(serverKey));
+        Stream<LogRecord> records = LogImport.findLogId(source) == null
+                ? streamUnversionedRecords(source)
+                : LogIndex.listEntries(source).stream()
+                        .flatMap(entry -> Stream.ofNullable(LogImport.findIntactRecord(source, entry, cipher)));
+        Stream.concat(
+                        records,
+                        source.listKeys(Table.LOG_INBOX.createKey()).stream().map(key -> readRecord(source, key)))
+                .gather(Gatherers.windowFixed(BATCH_RECORD_COUNT))
+                .forEach(batch -> batchWriter.accept(target -> batch.forEach(record -> addRecord(target, record))));
+    }
+
+    /** Merges all rows and one batch of room chunks, and returns whether more remain. */
+    public static boolean mergeRecords(ReplicatedStore store) {
+        List<byte[]> chunkKeys =
+                store.listKeys(Table.LOG_INBOX.createKey(1), Table.LOG_INBOX.createKey(2), BATCH_RECORD_COUNT);
+        Stream.concat(store.listKeys(Table.LOG_INBOX.createKey(0)).stream(), chunkKeys.stream())
+                .forEach(key -> {
+                    store.mergeRecord(readRecord(store, key));
+                    store.delete(key);
+                });
+        return chunkKeys.size() == BATCH_RECORD_COUNT;
+    }
+
+    private static Stream<LogRecord> streamUnversionedRecords(KeyValueStore source) {
+        return Stream.concat(
+                Stream.ofNullable(ImportedCredentials.createManifest(source)),
+                ReplicatedStore.TABLES.stream()
+                        .flatMap(table -> source.listKeys(table.createKey()).stream())
+                        .map(key -> new LogRecord(key, RowVersion.SALVAGED, source.get(key))));
+    }
+
+    private static void addRecord(KeyValueStore target, LogRecord record) {
+        boolean isChunk = Table.ROOM_CHUNKS.containsKey(record.key());
+        if (!isChunk || target.get(record.key()) == null) {
+            byte[] encoded = record.encodeRecord();
+            target.put(
+                    Table.LOG_INBOX
+                            .startKey()
+                            .writeInt(isChunk ? 1 : 0)
+                            .writeBytes(Sha256.hash(encoded))
+                            .toByteArray(),
+                    encoded);
+        }
+    }
+
+    private static LogRecord readRecord(KeyValueStore store, byte[] inboxKey) {
+        return LogRecord.read(new ByteReader(requireNonNull(store.get(inboxKey))));
+    }
+}

@@ -1,0 +1,31 @@
+package org.dunmore.weft.core.serverlog;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of one row.
+ *
+ * @param value null for a deletion
+ */
+public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value) {
+    /** The limit on the key and the value of a replicated row together. */
+    public static final int MAX_ROW_BYTES = 128 << 10;
+
+    static LogRecord read(ByteReader reader) {
+        return new LogRecord(
+                reader.readSizedBytes(MAX_ROW_BYTES, "key length"),
+                RowVersion.read(reader),
+                reader.readBoolean() ? reader.readSizedBytes(MAX_ROW_BYTES, "value length") : null);
+    }
+
+    byte[] encodeRecord() {
+        ByteWriter writer = version.write(new ByteWriter().writeSizedBytes(key)).writeBoolean(value != null);
+        return (value == null ? writer : writer.writeSizedBytes(value)).toByteArray();
+    }
+
+    int getRowBytes() {
+        return key.length + (value == null ? 0 : value.length);
+    }
+}

@@ -1,0 +1,55 @@
+package org.dunmore.weft.core.serverlog;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server knows of the logs of its previous keys. A log is unlocked while its records are accepted, and closed for
+ * good afterwards, because its key may have been stolen. A log without a row is locked.
+ */
+public record PreviousLogs(ReplicatedStore store) {
+    public boolean isLocked(long logId) {
+        return store.get(createKey(logId)) == null;
+    }
+
+    public boolean isClosed(long logId) {
+        byte[] value = store.get(createKey(logId));
+        return value != null && value.length == 0;
+    }
+
+    /** Returns null unless the log is unlocked. */
+    public @Nullable LogCipher findCipher(long logId) {
+        byte[] value = store.get(createKey(logId));
+        if (value == null || value.length == 0) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(value);
+        return new LogCipher(reader.readSizedBytes(value.length, "secret length"), ServerKey.read(reader));
+    }
+
+    /** Returns false if {@code recoveryKey} does not open the log of {@code header}. */
+    public boolean unlockLog(LogHeader header, RecoveryKey recoveryKey) {
+        byte[] secret = header.unwrapSecret(recoveryKey);
+        if (secret != null) {
+            ServerKey key = header.certificate().key();
+            store.put(
+                    createKey(LogCipher.computeLogId(key)),
+                    new ByteWriter()
+                            .writeSizedBytes(secret)
+                            .writeBytes(key.toBytes())
+                            .toByteArray());
+        }
+        return secret != null;
+    }
+
+    public void closeLog(long logId) {
+        store.put(createKey(logId), new byte[0]);
+    }
+
+    private static byte[] createKey(long logId) {
+        return Table.PREVIOUS_LOGS.startKey().writeLong(logId).toByteArray();
+    }
+}

@@ -1,0 +1,232 @@
+package org.dunmore.weft.core.serverlog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store in which each write to a replicated {@link Table} also replaces that row's record in the server log. Records
+ * return in any order, and any number of times: the later version of a row wins (docs/server-log.md).
+ */
+public final class ReplicatedStore implements KeyValueStore {
+    static final List<Table> TABLES = Stream.of(Table.values())
+            .filter(table -> table.getKind() == Table.Kind.REPLICATED)
+            .toList();
+
+    private static final @Nullable Table[] TABLES_BY_PREFIX = new Table[256];
+
+    static {
+        TABLES.forEach(table -> TABLES_BY_PREFIX[Byte.toUnsignedInt(table.createKey()[0])] = table);
+    }
+
+    private final KeyValueStore store;
+    private final ServerIdentity identity;
+    private final LogCipher cipher;
+    private final LogIndex index;
+    private final long writerId = new SecureRandom().nextLong();
+    private final Map<Table, Consumer<byte[]>> listeners = new EnumMap<>(Table.class);
+    private final Map<Table, Conflict.Resolver> resolvers = new EnumMap<>(Table.class);
+    private @Nullable ServerKey recoveryKey;
+
+    /** Imports the rows of {@code store} that have no record. {@code lossKnown} says that they may be outdated. */
+    public ReplicatedStore(KeyValueStore store, ServerIdentity identity, boolean lossKnown) {
+        this.store = store;
+        this.identity = identity;
+        cipher = LogCipher.fromServerKey(identity.signingKey());
+        Long storedLogId = LogImport.findLogId(store);
+        index = LogImport.openIndex(store, cipher, lossKnown ? RowVersion.SALVAGED : RowVersion.UPGRADED);
+        if (storedLogId != null && storedLogId != cipher.getLogId() && !lossKnown) {
+            new PreviousLogs(this).closeLog(storedLogId);
+        }
+        new ImportedCredentials(this).addListeners();
+    }
+
+    static @Nullable Table findReplicatedTable(byte[] key) {
+        return TABLES_BY_PREFIX[Byte.toUnsignedInt(key[0])];
+    }
+
+    /** Registers a callback for the key of each row of {@code table} that a returned record has changed or deleted. */
+    public void addListener(Table table, Consumer<byte[]> listener) {
+        listeners.merge(table, listener, Consumer::andThen);
+    }
+
+    /** Replaces the default for {@code table}, which is {@link Conflict#preferred}. */
+    public void setResolver(Table table, Conflict.Resolver resolver) {
+        resolvers.put(table, resolver);
+    }
+
+    /** Returns whether the log records a deletion of the row {@code key}, as opposed to knowing nothing of it. */
+    public boolean hasDeletion(byte[] key) {
+        LogIndex.Entry entry = index.findEntry(key);
+        return entry != null && entry.isDeletion();
+    }
+
+    public LogIndex getIndex() {
+        return index;
+    }
+
+    public LogCipher getCipher() {
+        return cipher;
+    }
+
+    public boolean hasRecoveryKey() {
+        return recoveryKey != null;
+    }
+
+    /** Sets the public key of the {@link RecoveryKey} to which the header encrypts the log's secret. */
+    public void setRecoveryKey(@Nullable ServerKey publicKey) {
+        recoveryKey = publicKey;
+    }
+
+    /** Returns the digest of the current record {@code id}, or null if there is none. */
+    public @Nullable Long findDigest(RecordId id) {
+        if (id.equals(RecordId.HEADER)) {
+            return cipher.computeDigest(recoveryKey == null ? new byte[0] : recoveryKey.toBytes());
+        }
+        LogIndex.Entry entry = index.findEntry(id);
+        return entry == null ? null : entry.digest();
+    }
+
+    /** Returns the first {@code maxCount} digests, at least 2, from {@code startId} up to but excluding {@code endId}. */
+    public NavigableMap<RecordId, Long> listDigests(RecordId startId, RecordId endId, int maxCount) {
+        NavigableMap<RecordId, Long> digests = new TreeMap<>();
+        if (startId.equals(RecordId.HEADER)) {
+            digests.put(startId, requireNonNull(findDigest(startId)));
+        }
+        index.collectDigests(startId, endId, maxCount, digests);
+        return digests;
+    }
+
+    /** Returns the existing record {@code id} in the form that a replica stores. */
+    public byte[] sealRecord(RecordId id) {
+        if (id.equals(RecordId.HEADER)) {
+            return LogHeader.encodeHeader(identity, cipher, recoveryKey);
+        }
+        LogIndex.Entry entry = requireNonNull(index.findEntry(id));
+        return cipher.sealRecord(
+                new LogRecord(entry.key(), entry.version(), store.get(entry.key())), identity.signingKey());
+    }
+
+    /** Applies a record from another copy of the log, and returns whether that changed the row's value. */
+    public boolean mergeRecord(LogRecord returned) {
+        Table table = findReplicatedTable(returned.key());
+        LogIndex.Entry entry = index.findEntry(returned.key());
+        if (table == null || (entry != null && entry.version().isAfter(returned.version()))) {
+            return false;
+        }
+        byte[] value = store.get(returned.key());
+        if (entry == null || returned.version().isAfter(entry.version())) {
+            applyRecord(returned, false);
+        } else if (!entry.version().equals(returned.version()) || !Arrays.equals(value, returned.value())) {
+            mergeConcurrentRecords(
+                    table, new LogRecord(entry.key(), entry.version(), value), entry.authored(), returned);
+        }
+        boolean changed = !Arrays.equals(value, store.get(returned.key()));
+        if (changed) {
+            listeners.getOrDefault(table, _ -> {}).accept(returned.key());
+        }
+        return changed;
+    }
+
+    private void mergeConcurrentRecords(Table table, LogRecord local, boolean authored, LogRecord returned) {
+        Conflict conflict =
+                authored || local.version().getDepth() > returned.version().getDepth()
+                        ? new Conflict(local.key(), local.value(), returned.value(), authored)
+                        : new Conflict(local.key(), returned.value(), local.value(), false);
+        byte[] value = Arrays.equals(local.value(), returned.value())
+                ? local.value()
+                : resolvers.getOrDefault(table, Conflict::preferred).resolveConflict(conflict);
+        RowVersion version = local.version().isImported()
+                ? local.version().incrementImportRank()
+                : local.version().createSuccessor(returned.version(), writerId);
+        applyRecord(new LogRecord(local.key(), version, value), authored);
+    }
+
+    private void applyRecord(LogRecord record, boolean authored) {
+        byte[] value = record.value();
+        if (value == null) {
+            store.delete(record.key());
+        } else {
+            store.put(record.key(), value);
+        }
+        index.putEntry(record, authored);
+    }
+
+    private void writeRow(byte[] key, byte @Nullable [] value) {
+        if (Arrays.equals(store.get(key), value)) {
+            return;
+        }
+        // A chunk's key covers its content, and the return of a deleted chunk is harmless, so chunks need no versions.
+        boolean isChunk = Table.ROOM_CHUNKS.containsKey(key);
+        if (isChunk && value == null) {
+            store.delete(key);
+            index.removeEntry(key);
+            return;
+        }
+        LogIndex.Entry entry = index.findEntry(key);
+        RowVersion replaced = entry == null ? RowVersion.SALVAGED : entry.version();
+        LogRecord record = new LogRecord(key, isChunk ? replaced : replaced.createSuccessor(replaced, writerId), value);
+        if (record.getRowBytes() > LogRecord.MAX_ROW_BYTES) {
+            throw new IllegalArgumentException("row of " + findReplicatedTable(key) + " has " + record.getRowBytes()
+                    + " bytes; the limit is " + LogRecord.MAX_ROW_BYTES);
+        }
+        applyRecord(record, true);
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        return store.get(key);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        if (findReplicatedTable(key) == null) {
+            store.put(key, value);
+        } else {
+            writeRow(key, value);
+        }
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        if (findReplicatedTable(key) == null) {
+            store.delete(key);
+        } else {
+            writeRow(key, null);
+        }
+    }
+
+    @Override
+    public void scan(byte[] startKey, byte[] endKey, Visitor visitor) {
+        store.scan(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void scanBackward(byte[] startKey, byte[] endKey, Visitor visitor) {
+        store.scanBackward(startKey, endKey, visitor);
+    }
+
+    @Override
+    public void abortWrites(Throwable cause) {
+        store.abortWrites(cause);
+    }
+
+    @Override
+    public PageCache createPageCache() {
+        return store.createPageCache();
+    }
+}

@@ -1,0 +1,80 @@
+package org.dunmore.weft.core.serverlog;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+
+/**
+ * The version vector of one row. A writer is one run of the server, because any start may be from an old disk.
+ *
+ * @param writes the last write of each of the latest {@link #MAX_WRITER_COUNT} writers, newest first
+ * @param importRank orders versions without writes, which belong to rows that were found in a table without a record
+ */
+record RowVersion(List<Write> writes, int importRank) {
+    static final int MAX_WRITER_COUNT = 16;
+
+    /** The version of a row from a restored or damaged store. Any other version replaces it. */
+    static final RowVersion SALVAGED = new RowVersion(List.of(), 0);
+
+    /** The version of a row that an intact store held when its table became replicated. */
+    static final RowVersion UPGRADED = new RowVersion(List.of(), 1);
+
+    record Write(long writerId, long counter) {}
+
+    static RowVersion read(ByteReader reader) {
+        return new RowVersion(
+                reader.readList(MAX_WRITER_COUNT, "writer count", in -> new Write(in.readLong(), in.readVarlong())),
+                reader.readVarint());
+    }
+
+    ByteWriter write(ByteWriter writer) {
+        return writer.writeList(
+                        writes, (write, out) -> out.writeLong(write.writerId).writeVarint(write.counter))
+                .writeVarint(importRank);
+    }
+
+    boolean isImported() {
+        return writes.isEmpty();
+    }
+
+    /** Returns the length of the longest sequence of writes that led to this version. */
+    long getDepth() {
+        return isImported() ? 0 : writes.getFirst().counter;
+    }
+
+    /** Returns whether this version replaces {@code other}. Two different versions are concurrent if neither does. */
+    boolean isAfter(RowVersion other) {
+        if (other.isImported()) {
+            return !isImported() || importRank > other.importRank;
+        }
+        Write last = other.writes.getFirst();
+        boolean truncated = writes.size() == MAX_WRITER_COUNT && writes.getLast().counter > last.counter;
+        return getDepth() > last.counter
+                && (truncated
+                        || writes.stream()
+                                .anyMatch(write -> write.writerId == last.writerId && write.counter >= last.counter));
+    }
+
+    /** Returns the version of a write by {@code writerId} that replaces this version and {@code other}. */
+    RowVersion createSuccessor(RowVersion other, long writerId) {
+        Set<Long> writerIds = new HashSet<>();
+        Write next = new Write(writerId, Math.max(getDepth(), other.getDepth()) + 1);
+        return new RowVersion(
+                Stream.of(List.of(next), writes, other.writes)
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparingLong(Write::counter).reversed())
+                        .filter(write -> writerIds.add(write.writerId))
+                        .limit(MAX_WRITER_COUNT)
+                        .toList(),
+                0);
+    }
+
+    /** Returns a version that replaces this imported one, and that any write still replaces. */
+    RowVersion incrementImportRank() {
+        return new RowVersion(List.of(), importRank + 1);
+    }
+}

@@ -1,0 +1,203 @@
+package org.dunmore.weft.core.serverlog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedStoreTest {
+    private static final Table TABLE = Table.LOG_REPLICAS;
+    private static final CertificateAuthority AUTHORITY = new CertificateAuthority(SigningKey.generate());
+    private static final ServerIdentity IDENTITY = createIdentity(1);
+
+    private final MemoryStore disk = new MemoryStore();
+    private final ReplicatedStore store = openStore(disk);
+
+    @Test
+    void recordsMergeInAnyOrderAcrossManyRuns() {
+        Random random = new Random(1);
+        List<LogRecord> history = new ArrayList<>();
+        for (int step = 0; step < 400; step++) {
+            ReplicatedStore run = openStore(disk);
+            if (random.nextInt(4) == 0) {
+                run.delete(TABLE.createKey(random.nextInt(4)));
+            } else {
+                putRow(run, random.nextInt(4), "value " + step);
+            }
+            history.addAll(listRecords(run));
+        }
+        for (int repetition = 0; repetition < 20; repetition++) {
+            Collections.shuffle(history, random);
+            ReplicatedStore wiped = openStore(new MemoryStore());
+            wiped.setResolver(TABLE, _ -> {
+                throw new AssertionError("sequential writes count as concurrent");
+            });
+            history.forEach(wiped::mergeRecord);
+
+            assertThat(listDigests(wiped)).isEqualTo(listDigests(store));
+            assertThat(readRows(wiped)).isEqualTo(readRows(disk));
+        }
+    }
+
+    @Test
+    void resolvedConflictReplacesBothVersions() {
+        putRow(store, 0, "backup");
+        ReplicatedStore restored = openStore(disk.copy());
+        putRow(store, 0, "lost");
+        putRow(store, 0, "lost later");
+        putRow(restored, 0, "after the restore");
+
+        listRecords(store).forEach(restored::mergeRecord);
+        listRecords(restored).forEach(store::mergeRecord);
+
+        assertThat(readRows(store)).isEqualTo(Map.of(0, "after the restore"));
+        assertThat(listDigests(store)).isEqualTo(listDigests(restored));
+    }
+
+    @Test
+    void rowsOfABackupWithoutALogAreOnlyDefaults() {
+        MemoryStore data = new MemoryStore();
+        putRow(data, 0, "backup");
+        putRow(data, 1, "backup");
+        ReplicatedStore restored = new ReplicatedStore(data.copy(), IDENTITY, true);
+        putRow(data, 0, "before the upgrade");
+        ReplicatedStore upgraded = openStore(data);
+        upgraded.delete(TABLE.createKey(1));
+
+        listRecords(restored).forEach(upgraded::mergeRecord);
+        listRecords(upgraded).forEach(restored::mergeRecord);
+
+        assertThat(readRows(restored)).isEqualTo(Map.of(0, "before the upgrade"));
+    }
+
+    @Test
+    void recordsRepairMissingAndOutdatedRowsOfARebuiltStore() {
+        IntStream.range(0, 3).forEach(number -> putRow(store, number, "current"));
+        store.delete(TABLE.createKey(2));
+        List<LogRecord> records = listRecords(store);
+        MemoryStore rebuilt = new MemoryStore();
+        Stream.of(Table.values())
+                .filter(table -> table.getKind() != Table.Kind.DERIVED)
+                .forEach(table -> disk.copyPrefix(table.createKey(), rebuilt));
+        rebuilt.delete(TABLE.createKey(0));
+        putRow(rebuilt, 1, "outdated");
+        putRow(rebuilt, 2, "deleted");
+
+        records.forEach(new ReplicatedStore(rebuilt, IDENTITY, true)::mergeRecord);
+
+        assertThat(readRows(rebuilt)).isEqualTo(Map.of(0, "current", 1, "current"));
+    }
+
+    @Test
+    void inboxOutlastsASecondRestoreAndAKeyReplacement() {
+        putRow(store, 0, "backup");
+        MemoryStore first = disk.copy();
+        MemoryStore second = disk.copy();
+        putRow(store, 0, "replaced data");
+        ServerIdentity nextIdentity = createIdentity(2);
+
+        LogInbox.copyRecords(disk, nextIdentity.signingKey(), writes -> writes.accept(first));
+        LogInbox.copyRecords(first, nextIdentity.signingKey(), writes -> writes.accept(second));
+        LogInbox.mergeRecords(new ReplicatedStore(second, nextIdentity, true));
+
+        assertThat(readRows(second)).isEqualTo(Map.of(0, "replaced data"));
+    }
+
+    @Test
+    void deletionsAreBounded() {
+        for (int number = 0; number < LogIndex.MAX_DELETION_COUNT + 100; number++) {
+            putRow(store, number, "login");
+            store.delete(TABLE.createKey(number));
+        }
+
+        assertThat(disk.listKeys(Table.LOG_INDEX.createKey())).hasSize(LogIndex.MAX_DELETION_COUNT);
+        assertThat(store.getIndex().getUncopiedCounts()).isEqualTo(Map.of(TABLE, LogIndex.MAX_DELETION_COUNT));
+        assertThat(store.hasDeletion(TABLE.createKey(99))).isFalse();
+        assertThat(store.hasDeletion(TABLE.createKey(100))).isTrue();
+    }
+
+    @Test
+    void onlyTheRecoveryKeyOpensTheLogOfALostKey() {
+        RecoveryKey recoveryKey = RecoveryKey.generateKey();
+        store.setRecoveryKey(recoveryKey.getPublicKey());
+        putRow(store, 0, "password hash");
+        byte[] sealed = store.sealRecord(listDigests(store).lastKey());
+        LogHeader header = LogHeader.decodeHeader(store.sealRecord(RecordId.HEADER), AUTHORITY.getTrustRoot());
+        RecoveryKey typedKey = RecoveryKey.parseKey(
+                " " + recoveryKey.formatKey().toLowerCase(Locale.ROOT).replace('-', ' ') + "\r\n");
+
+        assertThat(new String(sealed, UTF_8)).doesNotContain("password hash");
+        assertThat(header.unwrapSecret(RecoveryKey.generateKey())).isNull();
+        assertThatThrownBy(() ->
+                        LogCipher.fromServerKey(createIdentity(2).signingKey()).openRecord(sealed))
+                .isInstanceOf(MalformedDataException.class);
+        assertThat(new LogCipher(
+                                header.unwrapSecret(typedKey),
+                                header.certificate().key())
+                        .openRecord(sealed)
+                        .value())
+                .asString(UTF_8)
+                .isEqualTo("password hash");
+    }
+
+    @Test
+    void holderOfTheSecretCannotForgeARecord() {
+        byte[] forged = store.getCipher()
+                .sealRecord(new LogRecord(TABLE.createKey(0), RowVersion.UPGRADED, new byte[1]), SigningKey.generate());
+
+        assertThatThrownBy(() -> store.getCipher().openRecord(forged)).hasMessageContaining("not signed");
+    }
+
+    @Test
+    void mistypedRecoveryKeyIsRefused() {
+        assertThatThrownBy(() -> RecoveryKey.parseKey("0000-".repeat(10))).hasMessageContaining("mistyped");
+        assertThatThrownBy(() -> RecoveryKey.parseKey("0000-".repeat(9))).hasMessageContaining("the input has 36");
+    }
+
+    private static ServerIdentity createIdentity(int generation) {
+        SigningKey key = SigningKey.generate();
+        return new ServerIdentity(AUTHORITY.issueCertificate("camp.test", key.getPublicKey(), generation), key);
+    }
+
+    private static ReplicatedStore openStore(MemoryStore source) {
+        return new ReplicatedStore(source, IDENTITY, false);
+    }
+
+    private static void putRow(KeyValueStore target, int number, String value) {
+        target.put(TABLE.createKey(number), value.getBytes(UTF_8));
+    }
+
+    private static Map<Integer, String> readRows(KeyValueStore source) {
+        return source.listKeys(TABLE.createKey()).stream()
+                .collect(Collectors.toMap(key -> Table.getKeyPart(key, 0), key -> new String(source.get(key), UTF_8)));
+    }
+
+    private static NavigableMap<RecordId, Long> listDigests(ReplicatedStore source) {
+        return source.listDigests(RecordId.HEADER, RecordId.END, Integer.MAX_VALUE);
+    }
+
+    private static List<LogRecord> listRecords(ReplicatedStore source) {
+        return listDigests(source).keySet().stream()
+                .skip(1)
+                .map(id -> source.getCipher().openRecord(source.sealRecord(id)))
+                .toList();
+    }
+}
