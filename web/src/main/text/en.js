@@ -208,6 +208,7 @@ export const ENGLISH = {
   missingToken: "Enter the registration token from your server's operator.",
   wrongToken: "The registration token is wrong, expired or used up.",
   registrationClosed: "This server does not allow registration. Ask its operator for an account.",
+  passwordTooShort: "The password must have at least 8 characters.",
   userNameInUse: "This user name is taken.",
   invalidUserName: "A user name has only the letters a to z, digits, dots and hyphens, and no spaces.",
   invalidUserId: "Type the person's address as @name:server.",

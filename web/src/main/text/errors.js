@@ -11,6 +11,7 @@ const KEYS_BY_ERROR_CODE = {
   M_ROOM_IN_USE: "addressInUse",
   M_TOO_LARGE: "tooLarge",
   M_USER_IN_USE: "userNameInUse",
+  M_WEAK_PASSWORD: "passwordTooShort",
 };
 
 /** @type {Record<number, TextKey | undefined>} */

@@ -218,6 +218,7 @@ export const FRENCH = {
   missingToken: "Saisissez le code d’inscription fourni par le responsable du serveur.",
   wrongToken: "Le code d’inscription est incorrect, expiré ou épuisé.",
   registrationClosed: "Ce serveur n’accepte pas les inscriptions. Demandez un compte à son responsable.",
+  passwordTooShort: "Le mot de passe doit contenir au moins 8 caractères.",
   userNameInUse: "Ce nom d’utilisateur est déjà pris.",
   invalidUserName:
     "Un nom d’utilisateur ne contient que les lettres de a à z, des chiffres, des points et des tirets, sans espaces.",

@@ -12,11 +12,9 @@ import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -74,17 +72,6 @@ public final class Room {
     /** Returns the small integer that stands for this room in keys of this server's store. */
     public int getNumber() {
         return number;
-    }
-
-    /** See {@link RoomRegistry#setHiddenMemberPredicate}. */
-    public boolean isMemberHidden(String userId) {
-        StateEvent member = getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null && isMemberHidden(member);
-    }
-
-    /** Returns whether {@code member}, a current or a replaced member event, gives its user no access. */
-    public boolean isMemberHidden(StateEvent member) {
-        return registry.isMemberHidden(this, member);
     }
 
     /** Returns the number of stored events, merge and inert events included. */

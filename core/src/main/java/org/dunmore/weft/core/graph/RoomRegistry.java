@@ -12,12 +12,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.Erasure;
 import org.dunmore.weft.core.event.ErasureEvents;
@@ -55,7 +55,6 @@ public final class RoomRegistry {
     private final List<ErasureListener> erasureListeners = new ArrayList<>();
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
-    private BiPredicate<Room, StateEvent> hiddenMemberPredicate = (_, _) -> false;
     private int nextRoomNumber;
     private boolean appendingOwnEvent;
 
@@ -146,15 +145,6 @@ public final class RoomRegistry {
                 listener.accept(room, event);
             }
         });
-    }
-
-    /** Sets the test for a current member event that gives its user no access, because this server has yet to write the leave. */
-    public void setHiddenMemberPredicate(BiPredicate<Room, StateEvent> predicate) {
-        hiddenMemberPredicate = predicate;
-    }
-
-    boolean isMemberHidden(Room room, StateEvent member) {
-        return hiddenMemberPredicate.test(room, member);
     }
 
     /** Sets the callback for each new accepted event that may contain an {@code mxc} URI. */

@@ -45,11 +45,8 @@ public final class ReadAccess {
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
-        memberEvent =
-                room.isMemberHidden(userId) ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
-        StateEvent removal = Memberships.findDeparture(memberEvent);
-        // The removal of a hidden join may be late, and would give the events that arrived while it waited.
-        departure = removal == null || room.isMemberHidden(requireNonNull(removal.getReplacedEvent())) ? null : removal;
+        memberEvent = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        departure = Memberships.findDeparture(memberEvent);
     }
 
     /**
@@ -60,7 +57,7 @@ public final class ReadAccess {
         return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
     }
 
-    /** Returns the user's member event in the current state, unless it is {@linkplain Room#isMemberHidden hidden}. */
+    /** Returns the user's member event in the current state. */
     public @Nullable StateEvent getMemberEvent() {
         return memberEvent;
     }
@@ -84,14 +81,6 @@ public final class ReadAccess {
         return isJoined()
                 || departure != null
                 || getSetting(room.getCurrentFrontier()) == HistoryVisibility.WORLD_READABLE;
-    }
-
-    /** Returns whether the user's present or latest join is {@linkplain Room#isMemberHidden hidden}. */
-    public boolean hasHiddenJoin() {
-        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        StateEvent removal = Memberships.findDeparture(member);
-        StateEvent join = removal == null ? member : removal.getReplacedEvent();
-        return join != null && join.getMembership() == Membership.JOIN && room.isMemberHidden(join);
     }
 
     /** Returns the frontier of the state that the user may read: for a former member, that after the departure. */
@@ -191,8 +180,7 @@ public final class ReadAccess {
 
     private boolean permitsMembership(HistoryVisibility setting, int frontier) {
         StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
-        Membership membership =
-                member == null || room.isMemberHidden(member) ? Membership.NONE : member.getMembership();
+        Membership membership = member == null ? Membership.NONE : member.getMembership();
         return membership == Membership.JOIN
                 || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);
     }

@@ -17,7 +17,6 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -101,11 +100,6 @@ public final class InviteInbox {
                         invite.roomId(),
                         new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState())));
         return List.copyOf(latestInvites.values());
-    }
-
-    /** Returns the event IDs of the invites of {@code userId} in {@code store}, which is that of a stopped server. */
-    public static List<EventId> listInviteIds(KeyValueStore store, String userId) {
-        return readInvites(store, userId).stream().map(Invite::eventId).toList();
     }
 
     private static List<Invite> readInvites(KeyValueStore store, String userId) {

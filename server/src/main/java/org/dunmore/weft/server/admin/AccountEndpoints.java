@@ -3,47 +3,68 @@ package org.dunmore.weft.server.admin;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.dunmore.weft.server.client.account.AccountState;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.RegistrationTokens;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's control of users and registration tokens. */
-record AccountEndpoints(Accounts accounts, RegistrationTokens tokens, String serverName) {
+record AccountEndpoints(Accounts accounts, Profiles profiles, RegistrationTokens tokens, String serverName) {
     private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
 
     Response listUsers() {
-        return Response.fromJson(
-                Map.of("user_ids", accounts.listUserIds(), "deactivated_user_ids", accounts.listDeactivatedUserIds()));
+        return Response.fromJson(Map.of(
+                "user_ids", accounts.listUserIds(),
+                "suspended_user_ids", accounts.listUserIds(AccountState.SUSPENDED),
+                "deactivated_user_ids", accounts.listUserIds(AccountState.DEACTIVATED)));
     }
 
     CompletableFuture<Response> createUser(Request request) {
-        JsonFields body = JsonFields.parseBody(request);
+        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username", "password", "displayname");
+        ObjectNode profile = Profiles.parseProfile(body);
         return accounts.createUser(getUsername(body), body.getString("password"))
-                .thenApply(userId -> Response.fromJson(Map.of("user_id", userId)));
+                .thenApply(userId -> {
+                    profiles.initializeProfile(userId, profile);
+                    return Response.fromJson(Map.of("user_id", userId));
+                });
     }
 
     CompletableFuture<Response> resetPassword(Request request) {
-        JsonFields body = JsonFields.parseBody(request);
-        return accounts.resetPassword(getUsername(body), body.getString("password"))
-                .thenApply(_ -> Response.EMPTY_OBJECT);
-    }
-
-    Response deactivateUser(Request request) {
-        return Response.fromJson(
-                Map.of("user_id", accounts.deactivateUser(getUsername(JsonFields.parseBody(request)))));
+        return setPassword(request, accounts::resetPassword);
     }
 
     CompletableFuture<Response> reactivateUser(Request request) {
-        JsonFields body = JsonFields.parseBody(request);
-        return accounts.reactivateUser(getUsername(body), body.getString("password"))
-                .thenApply(_ -> Response.EMPTY_OBJECT);
+        return setPassword(request, accounts::reactivateUser);
+    }
+
+    private CompletableFuture<Response> setPassword(
+            Request request, BiFunction<String, String, CompletableFuture<Void>> operation) {
+        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username", "password");
+        return operation.apply(getUsername(body), body.getString("password")).thenApply(_ -> Response.EMPTY_OBJECT);
+    }
+
+    Response suspendUser(Request request) {
+        return restrictUser(request, accounts::suspendUser);
+    }
+
+    Response deactivateUser(Request request) {
+        return restrictUser(request, accounts::deactivateUser);
+    }
+
+    private Response restrictUser(Request request, UnaryOperator<String> operation) {
+        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username");
+        return Response.fromJson(Map.of("user_id", operation.apply(getUsername(body))));
     }
 
     Response createToken(Request request) {
-        JsonFields body = JsonFields.parseOptionalBody(request);
+        JsonFields body = JsonFields.parseOptionalBody(request).requireOnlyProperties("use_count", "lifetime_hours");
         long lifetimeMillis = TimeUnit.HOURS.toMillis(body.getCount("lifetime_hours", DEFAULT_TOKEN_HOURS));
         return Response.fromJson(Map.of("token", tokens.createToken(body.getCount("use_count", 1), lifetimeMillis)));
     }

@@ -36,11 +36,13 @@ public final class AdminApi {
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
         AccountEndpoints accounts = new AccountEndpoints(
                 context.clientApi().getAccounts(),
+                context.clientApi().getProfiles(),
                 context.clientApi().getRegistrationTokens(),
                 context.server().serverName());
         api.addRoute("GET", "/users", _ -> accounts.listUsers());
         api.addAsyncRoute("POST", "/users", accounts::createUser);
         api.addAsyncRoute("POST", "/users/reset_password", accounts::resetPassword);
+        api.addRoute("POST", "/users/suspend", accounts::suspendUser);
         api.addRoute("POST", "/users/deactivate", accounts::deactivateUser);
         api.addAsyncRoute("POST", "/users/reactivate", accounts::reactivateUser);
         api.addRoute("POST", "/registration_tokens", accounts::createToken);

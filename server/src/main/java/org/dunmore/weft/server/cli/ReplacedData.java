@@ -14,7 +14,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.wire.MediaId;
-import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.RestoredAccounts;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.timeline.LostJoins;
 import org.dunmore.weft.server.config.MediaConfig;
@@ -31,9 +31,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
 
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
     String copyLaterChanges() {
-        // The accounts that are copied below replace these marks.
-        restored.applyWrites(Accounts::markDeactivationsUnconfirmed);
-        restored.applyWrites(Accounts::clearEventMarking);
+        restored.applyWrites(RestoredAccounts::clearEventMarking);
         if (!Database.hasDatabase(directory)) {
             addUnlistedUploads();
             return formatWarning("there is no previous database");
@@ -69,17 +67,16 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
             source.copyPrefix(Table.ERASURE_CODES.createKey(), target);
             copyDescriptors(source, target, continues);
         });
-        List<String> unconfirmedUserIds = new ArrayList<>();
+        List<String> suspendedUserIds = new ArrayList<>();
         restored.applyWrites(target -> {
             if (continues) {
-                Accounts.copyCredentials(source, target);
+                RestoredAccounts.copyCredentials(source, target);
                 Memberships.copyLeaveCancellations(source, target);
                 // The clients of the kept logins go on using their filter IDs.
                 source.copyPrefix(Table.FILTERS.createKey(), target);
                 replaced.getHistory().replaceHistory(target, replaced.mayLackWrites());
             } else if (relation == Relation.DIVERGED) {
-                unconfirmedUserIds.addAll(
-                        Accounts.copyDeactivations(source, target, () -> loadRooms(new OverlayStore(restored))));
+                suspendedUserIds.addAll(RestoredAccounts.copyRestrictions(source, target));
             }
         });
         if (relation == Relation.PREDECESSOR) {
@@ -91,11 +88,10 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         removeErasedUploads(source, backupUploadIds);
         recordLostJoins(source);
         if (!continues) {
-            mergeMemberships(source, unconfirmedUserIds);
             return formatWarning(
-                            "the previous data does not continue the backup, so only its deactivations, revocations,"
-                                    + " erasure codes and uploads are kept")
-                    + formatUnconfirmedUsers(unconfirmedUserIds);
+                            "the previous data does not continue the backup, so only its deactivations, suspensions,"
+                                    + " revocations, erasure codes and uploads are kept")
+                    + formatSuspendedUsers(suspendedUserIds);
         }
         return relation == Relation.CONTINUATION && !replaced.mayLackWrites()
                 ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
@@ -115,20 +111,6 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         } catch (RuntimeException e) {
             LOG.warn(
                     "cannot read the rooms in {}; its uploads are kept even if the backup has erased them",
-                    directory,
-                    e);
-        }
-    }
-
-    private void mergeMemberships(KeyValueStore source, List<String> unconfirmedUserIds) {
-        try {
-            restored.applyWrites(target -> Accounts.keepCurrentMemberships(
-                    source, () -> loadRooms(source), target, () -> loadRooms(new OverlayStore(restored))));
-            restored.applyWrites(
-                    target -> Accounts.endInvites(unconfirmedUserIds, source, () -> loadRooms(source), target));
-        } catch (RuntimeException e) {
-            LOG.warn(
-                    "cannot read the rooms in {}; users who were once deactivated may leave them, or keep invites",
                     directory,
                     e);
         }
@@ -169,9 +151,9 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
             // After a restore by a format 5 release, the data has the same run, and other writes raise its sequence
             // number.
             boolean continues = isOrderKnown
-                    ? Accounts.includesAccountsAndLogins(source, target)
-                    : Accounts.hasCurrentCredentials(source, target);
-            return continues && !Accounts.hasDeletedDevice(source, target) ? relation : Relation.DIVERGED;
+                    ? RestoredAccounts.includesAccountsAndLogins(source, target)
+                    : RestoredAccounts.hasCurrentCredentials(source, target);
+            return continues && !RestoredAccounts.hasDeletedDevice(source, target) ? relation : Relation.DIVERGED;
         } catch (RuntimeException e) {
             // A damaged table must not prevent the copy of the revocations.
             LOG.warn("cannot compare the accounts in {} with the backup", directory, e);
@@ -209,17 +191,16 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         return ServerCertificate.readTrusted(new ByteReader(descriptor)).generation();
     }
 
-    private static String formatUnconfirmedUsers(List<String> userIds) {
+    private static String formatSuspendedUsers(List<String> userIds) {
         return userIds.isEmpty()
                 ? ""
-                : "\nWarning: the backup and the previous data disagree about these users, who cannot log in: "
-                        + String.join(", ", userIds)
-                        + ". \"weft user reactivate\" gives such an account the rooms of both, but no pending invite."
-                        + " If it has changed its holder, run \"weft user deactivate\" first, which ends them all";
+                : "\nWarning: these users are suspended, as they were in the previous data: "
+                        + String.join(", ", userIds) + ". \"weft user reactivate\" undoes that";
     }
 
     private static String formatWarning(String reason) {
-        return "\nWarning: " + reason + ". Repeat each \"weft user deactivate\", \"weft user reset-password\","
+        return "\nWarning: " + reason
+                + ". Repeat each \"weft user deactivate\", \"weft user suspend\", \"weft user reset-password\","
                 + " \"weft token delete\" and \"weft key announce-revocation\" that followed the backup. Later password"
                 + " changes, logouts and reactivations may be undone too";
     }

@@ -7,9 +7,9 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.TextFiles;
@@ -66,16 +66,21 @@ final class UserCommand {
         setPassword(config, "/users/reset_password", username);
     }
 
-    @Command(name = "deactivate", description = "Ends the user's logins and memberships. Their messages stay.")
-    void deactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
-        JsonNode response =
-                JsonClient.forAdminApi(config.loadConfig()).post("/users/deactivate", Map.of("username", username));
-        spec.commandLine()
-                .getOut()
-                .println("Deactivated " + response.path("user_id").asString());
+    @Command(name = "suspend", description = "Ends the user's logins until a reactivation. They stay in their rooms.")
+    void suspendUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
+        restrictUser(config, "/users/suspend", username, "Suspended");
     }
 
-    @Command(name = "reactivate", description = "Gives a deactivated user a new password. They must join rooms again.")
+    @Command(
+            name = "deactivate",
+            description = "Ends the user's logins and memberships. This cannot be undone. Their messages stay.")
+    void deactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username) {
+        restrictUser(config, "/users/deactivate", username, "Deactivated");
+    }
+
+    @Command(
+            name = "reactivate",
+            description = "Gives a suspended user a new password. Give another person a new account instead.")
     void reactivateUser(@Mixin ConfigOption config, @Parameters(paramLabel = "USERNAME") String username)
             throws IOException {
         setPassword(config, "/users/reactivate", username);
@@ -84,13 +89,20 @@ final class UserCommand {
     @Command(name = "list", description = "Lists the user IDs.")
     void listUsers(@Mixin ConfigOption config) {
         JsonNode response = JsonClient.forAdminApi(config.loadConfig()).get("/users");
-        Set<JsonNode> deactivatedUserIds =
-                Set.copyOf(response.path("deactivated_user_ids").values());
-        for (JsonNode userId : response.path("user_ids")) {
-            spec.commandLine()
-                    .getOut()
-                    .println(userId.asString() + (deactivatedUserIds.contains(userId) ? " (deactivated)" : ""));
+        Map<JsonNode, String> labelsByUser = new HashMap<>();
+        for (String state : List.of("suspended", "deactivated")) {
+            response.path(state + "_user_ids").forEach(userId -> labelsByUser.put(userId, " (" + state + ")"));
         }
+        for (JsonNode userId : response.path("user_ids")) {
+            spec.commandLine().getOut().println(userId.asString() + labelsByUser.getOrDefault(userId, ""));
+        }
+    }
+
+    private void restrictUser(ConfigOption config, String path, String username, String resultLabel) {
+        JsonNode response = JsonClient.forAdminApi(config.loadConfig()).post(path, Map.of("username", username));
+        spec.commandLine()
+                .getOut()
+                .println(resultLabel + " " + response.path("user_id").asString());
     }
 
     private void setPassword(ConfigOption config, String path, String username) throws IOException {

@@ -37,6 +37,7 @@ public final class ClientApi {
     private final Router router = new Router();
     private final SessionRouter routes;
     private final Accounts accounts;
+    private final Profiles profiles;
     private final TimelineApi timeline;
     private final Reachability reachability;
     private final RegistrationTokens registrationTokens;
@@ -57,7 +58,7 @@ public final class ClientApi {
         router.setInterceptor(new CatchUpInterceptor(context, routes));
         RoomAccess rooms = new RoomAccess(context, accounts);
         RemoteQueries queries = new RemoteQueries(context);
-        Profiles profiles = new Profiles(context, rooms, accounts, queries);
+        profiles = new Profiles(context, rooms, accounts, queries);
         Aliases aliases = new Aliases(context, rooms, queries);
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
@@ -115,6 +116,10 @@ public final class ClientApi {
 
     public Accounts getAccounts() {
         return accounts;
+    }
+
+    public Profiles getProfiles() {
+        return profiles;
     }
 
     public RegistrationTokens getRegistrationTokens() {

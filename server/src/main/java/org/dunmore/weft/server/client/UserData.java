@@ -81,6 +81,6 @@ record UserData(
 
     @Override
     public boolean isInviteDeclined(String userId, Room room) {
-        return memberships.isInviteDeclined(userId, room) || room.isMemberHidden(userId);
+        return memberships.isInviteDeclined(userId, room);
     }
 }

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 class DeactivationTest extends FederationFixture {
     @Test
-    void deactivationEndsLoginsMembershipsAndInvitesUntilReactivation() throws Exception {
+    void deactivationEndsLoginsMembershipsAndInvitesPermanently() throws Exception {
         JsonClient bob = addSouth();
         String invitedRoomId = TrainingRun.createRoom(alice, "invited");
         inviteBob(invitedRoomId);
@@ -30,9 +31,36 @@ class DeactivationTest extends FederationFixture {
         assertThatThrownBy(() -> federation.registerUser("south", "bob")).hasMessageContaining("already exists");
         assertThatThrownBy(() -> runOn("south", "user", "deactivate", "carol")).hasMessageContaining("does not exist");
 
-        assertThat(logIn(setPassword("reactivate")).get("/joined_rooms").path("joined_rooms"))
-                .isEmpty();
-        assertThatThrownBy(() -> setPassword("reactivate")).hasMessageContaining("is not deactivated");
+        assertThatThrownBy(() -> setPassword("reactivate")).hasMessageContaining("is final");
+    }
+
+    @Test
+    void suspensionEndsLoginsUntilReactivation() throws Exception {
+        JsonClient bob = addSouth();
+
+        assertThat(runOn("south", "user", "suspend", "bob")).contains("Suspended @bob:south");
+
+        assertThatThrownBy(() -> bob.get("/sync")).hasMessageContaining("token is not valid");
+        assertThat(runOn("south", "user", "list")).contains("@bob:south (suspended)");
+        assertThat(logIn(setPassword("reactivate")).get("/joined_rooms").toString())
+                .contains(roomId);
+    }
+
+    @Test
+    void accountCreationStoresTheDisplayNameAndRefusesInvalidInput() {
+        JsonClient admin = federation.createAdminClient("north");
+        Map<String, Object> valid = Map.of("username", "carol", "password", "12345678", "displayname", "Carol N’Diaye");
+        Map.of("password", "🔑".repeat(7), "displayname", "x".repeat(257), "display_name", "Carol")
+                .forEach((name, value) -> {
+                    Map<String, Object> invalid = new HashMap<>(valid);
+                    invalid.put(name, value);
+                    assertThatThrownBy(() -> admin.post("/users", invalid)).hasMessageContaining(name);
+                });
+
+        admin.post("/users", valid);
+
+        assertThat(alice.get("/profile/@carol:north").path("displayname").asString())
+                .isEqualTo("Carol N’Diaye");
     }
 
     @Test

@@ -12,7 +12,7 @@ import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.RestoredAccounts;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
@@ -133,7 +133,7 @@ class ReplacedDataTest {
             putAccount(store, "@nurse:north", "deactivated");
             new JsonTable(store, Table.REGISTRATION_TOKENS).put(JsonFields.createObject(), "token");
         }
-        Accounts.markDeactivationsUnconfirmed(older);
+
         JsonTable accounts = new JsonTable(upgraded, Table.ACCOUNTS);
         ObjectNode account = JsonFields.createObject().put("argon2id", "new").put("password_format", 6);
         switch (change) {
@@ -151,7 +151,7 @@ class ReplacedDataTest {
             default -> new JsonTable(upgraded, Table.REGISTRATION_TOKENS).delete("token");
         }
 
-        assertThat(Accounts.hasCurrentCredentials(upgraded, older)).isTrue();
+        assertThat(RestoredAccounts.hasCurrentCredentials(upgraded, older)).isTrue();
     }
 
     @Test
@@ -160,7 +160,8 @@ class ReplacedDataTest {
         new JsonTable(upgraded, Table.REGISTRATION_TOKENS)
                 .put(JsonFields.createObject().put("age_ms", 60_000), "token");
 
-        assertThat(Accounts.hasCurrentCredentials(upgraded, new MemoryStore())).isFalse();
+        assertThat(RestoredAccounts.hasCurrentCredentials(upgraded, new MemoryStore()))
+                .isFalse();
     }
 
     @Test
@@ -171,7 +172,7 @@ class ReplacedDataTest {
         putAccount(older, "@nurse:north", "deactivated");
         putAccount(newer, "@nurse:north", "argon2id");
 
-        assertThat(Accounts.hasCurrentCredentials(newer, older)).isTrue();
+        assertThat(RestoredAccounts.hasCurrentCredentials(newer, older)).isTrue();
     }
 
     private static ServerIdentity createIdentity() {
@@ -188,7 +189,6 @@ class ReplacedDataTest {
     private static List<ObjectNode> listCredentials(Database database) {
         return List.of(Table.ACCOUNTS, Table.ACCESS_TOKENS).stream()
                 .flatMap(table -> new JsonTable(new OverlayStore(database), table).list().stream())
-                .map(row -> row.remove(List.of("unconfirmed")))
                 .toList();
     }
 }

@@ -29,7 +29,7 @@ class RestoreAccessTest extends FederationFixture {
     @Test
     void keepsPasswordsLoginsAndReactivationsThroughRepeatedRestores() {
         federation.registerUser("north", "bob");
-        runOn("north", "user", "deactivate", "bob");
+        runOn("north", "user", "suspend", "bob");
         JsonClient carol = federation.registerUser("north", "carol");
         String oldPassword = setPassword("reset-password", "alice");
         JsonClient oldSession = logIn("alice", oldPassword);
@@ -149,93 +149,32 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
-    void reactivatedAccountKeepsOnlyTheRoomsThatItJoinedAgain() throws Exception {
+    void leaveWaitsForNoServerOutsideTheRoom() throws Exception {
         JsonClient bob = addSouth();
+        federation.addServer("east");
+        JsonClient dave = federation.registerUser("east", "dave");
+        TrainingRun.joinRoom(dave, TrainingRun.createRoom(alice, "other"), "north");
+        federation.stopServer("east");
         JsonClient carol = federation.registerUser("north", "carol");
         String localRoomId = TrainingRun.createRoom(carol, "local");
         TrainingRun.joinRoom(alice, localRoomId, "north");
         createBackup("first");
+        restoreBackup("first");
+        federation.startServer("north");
+
         runOn("north", "user", "deactivate", "alice");
+
         waitUntil(() -> !isJoined(bob, "alice")
                 && carol.get("/rooms/" + localRoomId + "/joined_members")
                                 .path("joined")
                                 .size()
                         == 1);
-        setPassword("reactivate", "alice");
-        JsonClient nextHolder = logIn("alice", setPassword("reset-password", "alice"));
-        TrainingRun.joinRoom(nextHolder, roomId, "south");
-        waitUntil(() -> isJoined(bob, "alice"));
-
-        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-            restoreBackup("first");
-            federation.startServer("north");
-            awaitEqualRooms();
-            waitUntil(() -> nextHolder
-                    .get("/joined_rooms")
-                    .path("joined_rooms")
-                    .toString()
-                    .equals("[\"" + roomId + "\"]"));
-        }
-        TrainingRun.joinRoom(nextHolder, localRoomId, "north");
-        federation.stopServer("north");
-        federation.startServer("north");
-        TrainingRun.sendMessages(nextHolder, localRoomId, 1);
-        assertThat(nextHolder.get("/joined_rooms").path("joined_rooms")).hasSize(2);
     }
 
     @Test
-    void deliveredInviteOfTheBackupIsHiddenFromTheNextHolder() throws Exception {
-        String privateRoomId = addSouth()
-                .post("/createRoom", Map.of("preset", "private_chat", "invite", List.of("@alice:north")))
-                .path("room_id")
-                .asString();
-        waitUntil(() -> alice.get("/sync").at("/rooms/invite").has(privateRoomId));
-        createBackup("first");
-        federation.stopServer("south");
-        federation.stopServer("north");
-        DataDirectories.deleteDirectory(getDataDirectory());
-        federation.startServer("north");
-        federation.createAdminClient("north").post("/users", Map.of("username", "alice", "password", "alice-password"));
-        runOn("north", "user", "deactivate", "alice");
-        setPassword("reactivate", "alice");
-
-        assertThat(restoreBackup("first")).contains("cannot log in: @alice:north");
-        federation.startServer("south");
-        federation.startServer("north");
-        JsonClient nextHolder = logIn("alice", setPassword("reactivate", "alice"));
-
-        assertThat(nextHolder.get("/sync").at("/rooms/invite")).isEmpty();
-    }
-
-    @Test
-    void lostInviteAdmitsNoNextHolderAfterARestart() throws Exception {
+    void restoreOverAnOlderSuspensionKeepsTheRoomsOfARecreatedAccount() throws Exception {
         JsonClient bob = addSouth();
-        createBackup("first");
-        String privateRoomId = bob.post(
-                        "/createRoom", Map.of("preset", "private_chat", "invite", List.of("@alice:north")))
-                .path("room_id")
-                .asString();
-        waitUntil(() -> alice.get("/sync").at("/rooms/invite").has(privateRoomId));
-        restoreBackup("first");
-        federation.startServer("north");
-        JsonClient admin = federation.createAdminClient("north");
-        waitUntil(() -> !admin.get("/status").at("/recovery/recovering").booleanValue());
-        federation.stopServer("north");
-        federation.startServer("north");
-
-        runOn("north", "user", "deactivate", "alice");
-        waitUntil(() -> !isJoined(bob, "alice"));
-        JsonClient nextHolder = logIn("alice", setPassword("reactivate", "alice"));
-
-        assertThatThrownBy(() -> TrainingRun.joinRoom(nextHolder, privateRoomId, "south"));
-        assertThat(nextHolder.get("/joined_rooms").path("joined_rooms")).isEmpty();
-    }
-
-    @Test
-    void restoreOverAnOlderDeactivationKeepsTheRoomsOfARecreatedAccount() throws Exception {
-        JsonClient bob = addSouth();
-        runOn("north", "user", "deactivate", "alice");
-        waitUntil(() -> !isJoined(bob, "alice"));
+        runOn("north", "user", "suspend", "alice");
         federation.stopServer("north");
         Files.move(getDataDirectory(), directory.resolve("first-disk"));
         federation.startServer("north");
@@ -247,7 +186,8 @@ class RestoreAccessTest extends FederationFixture {
         DataDirectories.deleteDirectory(getDataDirectory());
         Files.move(directory.resolve("first-disk"), getDataDirectory());
 
-        assertThat(runOn("north", "restore", directory.resolve("second"))).contains("cannot log in: @alice:north");
+        assertThat(runOn("north", "restore", directory.resolve("second")))
+                .contains("in the previous data: @alice:north");
 
         assertMembershipOutlastsASweep(bob);
     }
@@ -268,9 +208,9 @@ class RestoreAccessTest extends FederationFixture {
     @Test
     void lostReactivationEndsNoMembership() throws Exception {
         JsonClient bob = addSouth();
-        runOn("north", "user", "deactivate", "alice");
+        runOn("north", "user", "suspend", "alice");
         createBackup("first");
-        rejoinAndDeleteData(bob);
+        reactivateAndDeleteData();
         runOn("north", "restore", directory.resolve("first"));
         assertMembershipOutlastsASweep(bob);
 
@@ -281,19 +221,18 @@ class RestoreAccessTest extends FederationFixture {
     @Test
     void reactivationThatADiskSnapshotLacksEndsNoMembership() throws Exception {
         JsonClient bob = addSouth();
-        runOn("north", "user", "deactivate", "alice");
+        runOn("north", "user", "suspend", "alice");
         federation.stopServer("north");
         DataDirectories.copyFiles(getDataDirectory(), directory.resolve("snapshot"));
         federation.startServer("north");
-        rejoinAndDeleteData(bob);
+        reactivateAndDeleteData();
         Files.move(directory.resolve("snapshot"), getDataDirectory());
         assertMembershipOutlastsASweep(bob);
     }
 
-    private void rejoinAndDeleteData(JsonClient observer) throws Exception {
-        waitUntil(() -> !isJoined(observer, "alice"));
-        TrainingRun.joinRoom(logIn("alice", setPassword("reactivate", "alice")), roomId, "south");
-        waitUntil(() -> isJoined(observer, "alice"));
+    private void reactivateAndDeleteData() throws Exception {
+        TrainingRun.sendMessages(logIn("alice", setPassword("reactivate", "alice")), roomId, 1);
+        awaitEqualRooms();
         federation.stopServer("north");
         DataDirectories.deleteDirectory(getDataDirectory());
     }

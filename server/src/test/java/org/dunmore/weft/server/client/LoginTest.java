@@ -85,15 +85,16 @@ class LoginTest {
     void passwordChangeAndResetLogOutDevices() {
         User user = logIn();
         User other = logIn();
-        user.post("/account/password", "{'new_password':'second'," + AUTH + "}").assertOk();
+        user.post("/account/password", "{'new_password':'second password'," + AUTH + "}")
+                .assertOk();
         user.get("/devices").assertOk();
         other.get("/devices").assertError(401, "M_UNKNOWN_TOKEN");
         server.logIn("amal", PASSWORD).assertError(403, "M_FORBIDDEN");
 
-        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "third"))
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "third password"))
                 .join();
         user.get("/devices").assertError(401, "M_UNKNOWN_TOKEN");
-        server.logIn("amal", "third").assertOk();
+        server.logIn("amal", "third password").assertOk();
     }
 
     @Test
@@ -134,11 +135,11 @@ class LoginTest {
     @Test
     void concurrentPasswordChangeCannotUndoAReset() {
         CompletableFuture<Reply> change =
-                logIn().startRequest("POST", "/account/password", "{'new_password':'stolen'," + AUTH + "}");
-        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "reset"))
+                logIn().startRequest("POST", "/account/password", "{'new_password':'stolen password'," + AUTH + "}");
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "reset password"))
                 .join();
         change.join();
-        server.logIn("amal", "reset").assertOk();
+        server.logIn("amal", "reset password").assertOk();
     }
 
     @Test

@@ -1,7 +1,6 @@
 package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
@@ -100,24 +99,27 @@ class PendingInviteTest {
         amal.post("/rooms/" + roomId + "/leave", "{}").assertOk();
 
         ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
-        reactivateBo();
+        ApiFixture.awaitScheduledTasks(10);
 
         assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
                 .isEqualTo(Membership.LEAVE);
     }
 
     @Test
-    void reactivationIsRefusedUntilTheUserHasLeft() {
+    void leaveOfADeactivatedUserWaitsForStorage() {
         String roomId = amal.createRoom("{'preset':'public_chat'}");
         bo.joinRoom(roomId).assertOk();
         server.storageAvailable = false;
         ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
 
-        assertThatThrownBy(this::reactivateBo).hasMessageContaining("disk");
+        ApiFixture.awaitScheduledTasks(10);
+        bo.get("/sync").assertError(401, "M_UNKNOWN_TOKEN");
+        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
+                .isEqualTo(Membership.JOIN);
 
         server.storageAvailable = true;
         ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
-        reactivateBo();
+        ApiFixture.awaitScheduledTasks(10);
         assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
                 .isEqualTo(Membership.LEAVE);
     }
@@ -185,11 +187,6 @@ class PendingInviteTest {
         Room otherRoom = otherServer.getRoom(roomId);
         StoredEvent invite = otherRoom.getEvent(otherRoom.getLength() - 1);
         server.gateway.addInvite(bo.id, otherRoom.getId(), invite.getId(), invite.getBody());
-    }
-
-    private void reactivateBo() {
-        ApiFixture.submitToLoop(() -> server.api.getAccounts().reactivateUser("bo", "correct horse"))
-                .join();
     }
 
     private String addRemoteInvite(int index, String senderId) {

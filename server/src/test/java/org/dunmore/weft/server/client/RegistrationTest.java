@@ -12,7 +12,7 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
-import org.dunmore.weft.server.client.account.Accounts;
+import org.dunmore.weft.server.client.account.RestoredAccounts;
 import org.dunmore.weft.server.config.ServerConfig.Registration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -103,9 +103,11 @@ class RegistrationTest {
                     .post("/register", "{'username':'" + name + "','auth':{'type':'m.login.dummy'}}")
                     .assertError(400, "M_USER_IN_USE");
         }
-        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("amal", "secret"))
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("amal", "secret password"))
                 .join();
-        server.toUser(server.logIn("amal", "secret")).sendText(roomId, "back").assertOk();
+        server.toUser(server.logIn("amal", "secret password"))
+                .sendText(roomId, "back")
+                .assertOk();
     }
 
     @Test
@@ -172,10 +174,12 @@ class RegistrationTest {
             }
         };
         User stranger = wiped.toUser(wiped.getAnonymousUser()
-                .post("/register", "{'username':'doctor','password':'first','auth':{'type':'m.login.dummy'}}"));
+                .post(
+                        "/register",
+                        "{'username':'doctor','password':'first password','auth':{'type':'m.login.dummy'}}"));
         stranger.post(
                         "/account/password",
-                        "{'new_password':'second','auth':{'type':'m.login.password','user':'doctor','password':'first'}}")
+                        "{'new_password':'second password','auth':{'type':'m.login.password','user':'doctor','password':'first password'}}")
                 .assertOk();
         wiped.restartServer();
 
@@ -183,13 +187,13 @@ class RegistrationTest {
         wiped.restartServer();
 
         stranger.get("/joined_rooms").assertError(401, "M_UNKNOWN_TOKEN");
-        Reply login = wiped.logIn("doctor", "second");
+        Reply login = wiped.logIn("doctor", "second password");
         login.assertError(403, "M_FORBIDDEN");
         assertThat(login.body().path("error").stringValue()).contains("locked");
 
-        ApiFixture.submitToLoop(() -> wiped.api.getAccounts().resetPassword("doctor", "third"))
+        ApiFixture.submitToLoop(() -> wiped.api.getAccounts().resetPassword("doctor", "third password"))
                 .join();
-        User owner = wiped.toUser(wiped.logIn("doctor", "third"));
+        User owner = wiped.toUser(wiped.logIn("doctor", "third password"));
         String laterRoomId = doctor.createRoom("{'name':'later'}");
         wiped.pullFrom(server, laterRoomId);
         assertThat(owner.get("/joined_rooms").assertOk().path("joined_rooms")).hasSize(2);
@@ -226,7 +230,7 @@ class RegistrationTest {
         writer.nowMillis += 1000;
         String roomId = (isWrittenOnOtherData ? writer.registerUser("doctor") : user).createRoom("{}");
         if (isWrittenOnOtherData) {
-            Accounts.clearEventMarking(backup);
+            RestoredAccounts.clearEventMarking(backup);
         }
 
         assertReturnedJoinLocksNothing(backup, writer, user, roomId);
@@ -264,7 +268,7 @@ class RegistrationTest {
         String roomId = user.createRoom("{}");
         registerBeforeSuspectedLoss(server, "nurse");
 
-        ApiFixture.runOnLoop(() -> Accounts.copyCredentials(server.store, backup));
+        ApiFixture.runOnLoop(() -> RestoredAccounts.copyCredentials(server.store, backup));
 
         assertReturnedJoinLocksNothing(backup, server, user, roomId);
     }
@@ -276,7 +280,7 @@ class RegistrationTest {
             User stranger = hasSeeds ? registerBeforeFirstContact(wiped, "doctor") : wiped.registerUser("doctor");
             registerBeforeSuspectedLoss(wiped, "nurse");
             MemoryStore replaced = ApiFixture.copyStore(wiped.store, new MemoryStore());
-            ApiFixture.runOnLoop(() -> Accounts.copyCredentials(replaced, wiped.store));
+            ApiFixture.runOnLoop(() -> RestoredAccounts.copyCredentials(replaced, wiped.store));
             return stranger;
         });
     }
@@ -339,7 +343,7 @@ class RegistrationTest {
     }
 
     private static String createTokenRequest(String name, String token) {
-        return "{'username':'%s','password':'secret','auth':{'type':'m.login.registration_token','token':'%s'}}"
+        return "{'username':'%s','password':'secret password','auth':{'type':'m.login.registration_token','token':'%s'}}"
                 .formatted(name, token);
     }
 }

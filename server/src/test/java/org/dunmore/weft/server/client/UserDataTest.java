@@ -176,7 +176,7 @@ class UserDataTest {
     @Test
     void onlyTheSendingDeviceSeesTheTransactionId() {
         User otherDevice = server.toUser(logInAgain());
-        User sendingDevice = server.toUser(server.logIn("amal", "secret"));
+        User sendingDevice = server.toUser(server.logIn("amal", "secret password"));
         String eventId =
                 sendingDevice.put(roomPath + "/send/m.room.message/t%2F1", "{}").getString("event_id");
         assertThat(Stream.of(sendingDevice, otherDevice, bo)
@@ -244,9 +244,9 @@ class UserDataTest {
     }
 
     private Reply logInAgain() {
-        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "secret"))
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("amal", "secret password"))
                 .join();
-        return server.logIn("amal", "secret");
+        return server.logIn("amal", "secret password");
     }
 
     private int getUnreadCount() {

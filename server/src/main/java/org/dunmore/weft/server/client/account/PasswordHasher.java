@@ -20,6 +20,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class PasswordHasher {
     static final int MAX_PASSWORD_BYTES = 512;
 
+    /** In code points. A shorter password that an earlier release stored still logs in. */
+    private static final int MIN_PASSWORD_LENGTH = 8;
+
     /** With 5 iterations, the smallest of OWASP's equivalent settings. A stored hash names its own settings. */
     private static final int MEMORY_KIB = 7 << 10;
 
@@ -45,8 +48,9 @@ final class PasswordHasher {
 
     /** Returns the settings, salt and hash to store. {@code clientId} is the requesting user or address. */
     CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
-        if (password.isEmpty()) {
-            throw new MatrixException(400, "M_WEAK_PASSWORD", "password must not be empty");
+        if (password.codePointCount(0, password.length()) < MIN_PASSWORD_LENGTH) {
+            throw new MatrixException(
+                    400, "M_WEAK_PASSWORD", "password must have at least " + MIN_PASSWORD_LENGTH + " characters");
         }
         ObjectNode settings = createSettings();
         return submitHash(clientId, password, settings, () -> {}).thenApply(hash -> settings.put("hash", hash));

@@ -51,6 +51,17 @@ public record JsonFields(ObjectNode object) {
         return this;
     }
 
+    /** Returns this object if it has no property other than {@code names}. */
+    public JsonFields requireOnlyProperties(String... names) {
+        for (String name : object.propertyNames()) {
+            if (!List.of(names).contains(name)) {
+                throw MatrixException.createBadJsonError(
+                        "unknown property " + name + "; the properties are " + String.join(", ", names));
+            }
+        }
+        return this;
+    }
+
     public String getString(String name) {
         return requirePresent(name, findString(name));
     }

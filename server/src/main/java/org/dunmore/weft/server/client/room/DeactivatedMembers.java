@@ -1,6 +1,8 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+import static org.dunmore.weft.core.view.Memberships.findDeparture;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,24 +12,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes the leaves for the memberships and invites that a deactivation has ended. The sweep repeats, also after a
- * reactivation, because a restart or a full disk can interrupt it, and a heal or a restore can bring a membership back.
+ * Writes the leaves for the memberships and invites that a deactivation has ended. The sweep repeats, because
+ * a restart or a full disk can interrupt it, and a heal or a restore can bring a membership back.
  */
 final class DeactivatedMembers {
     private static final Logger LOG = LoggerFactory.getLogger(DeactivatedMembers.class);
@@ -55,51 +54,20 @@ final class DeactivatedMembers {
             sweptFrontiers.clear();
             sweepRooms();
         });
-        accounts.setMembershipPredicate(this::hasMembership);
-        accounts.setReactivationListener(this::recordEndedEvents);
-        context.rooms()
-                .setHiddenMemberPredicate(
-                        (room, member) -> accounts.isReactivated(member.getStateKey()) && isEnded(room, member));
-        context.rooms().addTypeListener(EventTypes.MEMBER, this::forgetEndedJoin);
         var _ = context.eventLoop().scheduleWithFixedDelay(this::sweepRooms, 0, SWEEP_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** As a former member, a reactivated user could read what arrived between the deactivation and a late leave or kick. */
-    private void forgetEndedJoin(Room room, StoredEvent event) {
-        String userId = event.getBody().stateKey();
-        if (userId == null || !accounts.isReactivated(userId)) {
-            return;
-        }
-        StateEvent member = room.getStateGraph().getStateEvent(event.getFrontierAfter(), EventTypes.MEMBER, userId);
-        StateEvent replaced =
-                member == null || Memberships.isPresent(member.getMembership()) ? null : member.getReplacedEvent();
-        if (replaced != null && replaced.getMembership() == Membership.JOIN && isEnded(room, replaced)) {
-            memberships.markForgotten(room, userId, event.getPosition() + 1);
-        }
-    }
-
     private void sweepRooms() {
-        List<String> userIds = accounts.listUsersWithDeactivations();
+        List<String> userIds = accounts.listUsersWithEndedMemberships();
         if (userIds.isEmpty() || !context.commitGate().isStorageAvailable()) {
             return;
         }
         for (String userId : userIds) {
-            accounts.clampLossCutoff(userId);
-            for (RemoteInvite invite : List.copyOf(context.gateway().getInvites(userId))) {
-                if (!isEnded(userId, invite)) {
-                    continue;
-                }
-                if (accounts.isReactivated(userId)) {
-                    // This hides the invite at once. The leave follows the room's history, and spares a later
-                    // membership.
-                    var _ = memberships.leaveRoom(invite.roomId(), userId, null);
-                } else {
-                    scheduleLeave(new Leave(userId, invite.roomId()));
-                }
-            }
+            context.gateway().getInvites(userId).forEach(invite -> scheduleLeave(new Leave(userId, invite.roomId())));
         }
         for (Room room : context.rooms().getRooms()) {
             if (!Objects.equals(sweptFrontiers.get(room.getId()), room.getCurrentFrontier())) {
+                userIds.forEach(userId -> forgetEndedJoin(userId, room));
                 List<String> memberIds = userIds.stream()
                         .filter(userId -> needsLeave(userId, room))
                         .toList();
@@ -111,99 +79,52 @@ final class DeactivatedMembers {
         }
     }
 
-    /** A leave that waits for the recovery prevents no reactivation, because its room is hidden from the account. */
-    private boolean hasMembership(String userId) {
-        return context.gateway().getInvites(userId).stream().anyMatch(invite -> !mayLackEvents(invite.roomId()))
-                || context.rooms().getRooms().stream()
-                        .anyMatch(room -> needsLeave(userId, room) && !mayLackEvents(room.getId()));
-    }
-
-    private void recordEndedEvents(String userId) {
-        List<EventId> eventIds = listMemberEvents(userId);
-        context.gateway().getInvites(userId).forEach(invite -> eventIds.add(invite.eventId()));
-        accounts.recordEndedEvents(userId, eventIds);
-    }
-
-    /** Lists every invite, because a backup may show any of them as pending, and each room's last join. */
-    private List<EventId> listMemberEvents(String userId) {
-        List<EventId> eventIds = new ArrayList<>();
-        for (Room room : context.rooms().getRooms()) {
-            boolean hasJoin = false;
-            for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
-                    event != null;
-                    event = event.getReplacedEvent()) {
-                boolean isJoin = event.getMembership() == Membership.JOIN;
-                if (isJoin ? !hasJoin : Memberships.isPresent(event.getMembership())) {
-                    eventIds.add(event.getId());
-                }
-                hasJoin |= isJoin;
-            }
+    /** An account that data format 6 has reactivated must not read its earlier rooms as a former member. */
+    private void forgetEndedJoin(String userId, Room room) {
+        StateEvent departure = accounts.canBeMember(userId)
+                ? findDeparture(room.getCurrentState().get(EventTypes.MEMBER, userId))
+                : null;
+        if (departure != null
+                && accounts.isMembershipEnded(
+                        userId, requireNonNull(departure.getReplacedEvent()).getId())
+                && !memberships.isForgotten(userId, room)) {
+            memberships.markForgotten(room, userId);
         }
-        return eventIds;
     }
 
     private boolean needsLeave(String userId, Room room) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
         return member != null
-                && isEnded(room, member)
+                && Memberships.isPresent(member.getMembership())
+                && accounts.isMembershipEnded(userId, member.getId())
                 && !(member.getMembership() == Membership.INVITE && memberships.isInviteDeclined(userId, room));
     }
 
-    private boolean isEnded(Room room, StateEvent member) {
-        return isEndedByAccount(room, member)
-                || (Memberships.isPresent(member.getMembership())
-                        && room.getEvent(member.getPosition()).getErasure() != null
-                        && precedesEndedEvent(room, member));
+    private boolean isDue(Leave leave) {
+        Room room = context.rooms().findRoom(leave.roomId);
+        return memberships
+                .findRemoteInvite(leave.userId, leave.roomId)
+                .map(invite -> accounts.isMembershipEnded(leave.userId, invite.eventId()))
+                .orElseGet(
+                        () -> room != null && needsLeave(leave.userId, room) && !awaitsLostEvents(leave.userId, room));
     }
 
-    /** An erased event lists no deactivation, but the events that replaced it may show its order. */
-    private boolean precedesEndedEvent(Room room, StateEvent member) {
-        boolean hasEndedEvent = false;
-        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, member.getStateKey());
-        while (event != null && event.getPosition() > member.getPosition()) {
-            hasEndedEvent = hasEndedEvent || isEndedByAccount(room, event);
-            event = event.getReplacedEvent();
-        }
-        return hasEndedEvent && event != null && event.getPosition() == member.getPosition();
-    }
-
-    private boolean isEndedByAccount(Room room, StateEvent member) {
-        if (!Memberships.isPresent(member.getMembership())) {
-            return false;
-        }
-        String userId = member.getStateKey();
-        EventBody body = room.getEvent(member.getPosition()).getBody();
-        return accounts.isMembershipEnded(userId, member.getId(), body, member.getTimestamp())
-                && !accounts.continuesKeptJoin(member)
-                && (accounts.isMembershipEnded(userId, member.getId(), body, Long.MAX_VALUE)
-                        || !followsReactivation(room, member));
-    }
-
-    /** Overrides the timestamp, so that a sender with a slow clock can repeat an invite after its decline. */
-    private boolean followsReactivation(Room room, StateEvent member) {
-        return Stream.iterate(member.getReplacedEvent(), Objects::nonNull, StateEvent::getReplacedEvent)
-                .anyMatch(event -> accounts.listsLastDeactivation(
-                        member.getStateKey(), room.getEvent(event.getPosition()).getBody()));
-    }
-
-    /** A delivered invite has no timestamp until a join has fetched its room. */
-    private boolean isEnded(String userId, RemoteInvite invite) {
-        Room room = context.rooms().findRoom(invite.roomId());
-        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
-        return (room != null && member != null && member.getId().equals(invite.eventId()))
-                ? isEnded(room, member)
-                : accounts.isMembershipEnded(
-                        userId, invite.eventId(), invite.strippedState().getLast(), Long.MAX_VALUE);
-    }
-
-    /** A leave would undo the lost events that are concurrent with it: the user's join, redactions and invites. */
-    private boolean mayLackEvents(RoomId roomId) {
-        return context.gateway().getRecovery().mayLackEvents(roomId);
+    /**
+     * A leave cancels the user's lost redactions and invites, because it is concurrent with them. After a data loss it thus
+     * waits for one server of the room, and for all of them if the user may write such events.
+     */
+    private boolean awaitsLostEvents(String userId, Room room) {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        return recovery.isRecovering(room.getId())
+                || (recovery.mayLackEvents(room.getId())
+                        && (levels.permitsRedaction(userId) || levels.getUserLevel(userId) >= levels.getInviteLevel())
+                        && recovery.getStatus().uncomparedServerNames().stream().anyMatch(room.getServers()::isJoined));
     }
 
     /** Leaves are a millisecond apart, so that a user with many rooms does not stall the event loop. */
     private void scheduleLeave(Leave leave) {
-        if (!mayLackEvents(leave.roomId) && pendingLeaves.add(leave)) {
+        if (isDue(leave) && pendingLeaves.add(leave)) {
             var _ = context.eventLoop()
                     .schedule(() -> authorLeave(leave), pendingLeaves.size() - 1, TimeUnit.MILLISECONDS);
         }
@@ -213,6 +134,8 @@ final class DeactivatedMembers {
         var _ = context.gateway()
                 .prepareSend(leave.roomId)
                 .thenCompose(_ -> leaveIfEnded(leave))
+                .thenRun(() -> Optional.ofNullable(context.rooms().findRoom(leave.roomId))
+                        .ifPresent(room -> forgetEndedJoin(leave.userId, room)))
                 .whenComplete((_, failure) -> {
                     pendingLeaves.remove(leave);
                     if (failure != null) {
@@ -227,15 +150,8 @@ final class DeactivatedMembers {
 
     /** The wait for the room can return later events, or reveal a data loss. */
     private CompletableFuture<Void> leaveIfEnded(Leave leave) {
-        Optional<RemoteInvite> invite = memberships.findRemoteInvite(leave.userId, leave.roomId);
-        Room room = context.rooms().findRoom(leave.roomId);
-        boolean isEnded = invite.isPresent()
-                ? isEnded(leave.userId, invite.get())
-                : room != null && needsLeave(leave.userId, room);
-        if (!isEnded || mayLackEvents(leave.roomId)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        invite.ifPresent(ended -> accounts.recordEndedEvents(leave.userId, List.of(ended.eventId())));
-        return memberships.leaveRoom(leave.roomId, leave.userId, null);
+        return isDue(leave)
+                ? memberships.leaveRoom(leave.roomId, leave.userId, null)
+                : CompletableFuture.completedFuture(null);
     }
 }

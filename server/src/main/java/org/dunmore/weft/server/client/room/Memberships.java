@@ -54,7 +54,7 @@ public final class Memberships {
         requestedWithdrawals = new RequestedWithdrawals(context, new DeclineQueries(context, rooms, queries));
         declinedInvites = new DeclinedInvites(context, rooms, requestedWithdrawals, lostInviteQueries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
-        context.gateway().setAccountPredicate(accounts::isActive);
+        context.gateway().setAccountPredicate(accounts::canBeMember);
         new DeactivatedMembers(context, accounts, this).startSweeps();
     }
 
@@ -159,15 +159,15 @@ public final class Memberships {
             throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
         }
         if (room != null && membership != Membership.NONE) {
-            markForgotten(room, userId, room.getLength());
+            markForgotten(room, userId);
             deferredLeaves.addLeave(room, userId, null);
         }
     }
 
-    /** Hides the memberships in the first {@code roomLength} events of the log from the user. */
-    void markForgotten(Room room, String userId, int roomLength) {
+    /** Hides the memberships that the log has so far from the user. */
+    void markForgotten(Room room, String userId) {
         forgottenRooms.put(
-                JsonFields.createObject().put("room_length", roomLength),
+                JsonFields.createObject().put("room_length", room.getLength()),
                 userId,
                 room.getId().toString());
     }
@@ -244,7 +244,7 @@ public final class Memberships {
             throw MatrixException.createForbiddenError(
                     "m.federate is false in this room, and user " + userId + " belongs to another server");
         }
-        if (isLocal && !accounts.isActive(userId)) {
+        if (isLocal && !accounts.canBeMember(userId)) {
             throw MatrixException.createInvalidParameterError("user " + userId + " does not exist or is deactivated");
         }
         inviteeServers.requireVersionSupport(userId, version);

@@ -80,6 +80,13 @@ public final class Profiles {
         return Objects.requireNonNullElseGet(profiles.find(userId), JsonFields::createObject);
     }
 
+    /** Stores the {@code profile} of a new account. */
+    public void initializeProfile(String userId, ObjectNode profile) {
+        if (!profile.isEmpty()) {
+            profiles.put(profile, userId);
+        }
+    }
+
     private CompletableFuture<Response> fetchField(Request request) {
         String field = request.getPathParameter("field");
         return fetchProfile(request).thenApply(profile -> {
@@ -145,7 +152,7 @@ public final class Profiles {
         }
     }
 
-    private static ObjectNode parseProfile(JsonFields fields) {
+    public static ObjectNode parseProfile(JsonFields fields) {
         String displayName = fields.findString(DISPLAY_NAME, MAX_DISPLAY_NAME_BYTES);
         ObjectNode profile = JsonFields.createObject();
         return displayName == null || displayName.isEmpty() ? profile : profile.put(DISPLAY_NAME, displayName);

@@ -87,14 +87,14 @@ public final class UserSearch {
         }
 
         private void examineLocalUser(String userId) {
-            if (accounts.isActive(userId)) {
+            if (accounts.canBeMember(userId)) {
                 examineProfile(userId, profiles.getLocalProfile(userId));
             }
         }
 
         private void examineRoom(Room room) {
             RoomState state = room.getCurrentState();
-            if ((state.getMembership(searcherId) == Membership.JOIN && !room.isMemberHidden(searcherId))
+            if (state.getMembership(searcherId) == Membership.JOIN
                     || (state.getJoinRule().equals("public")
                             && state.getMembership(searcherId) != Membership.BAN
                             && room.getServers().isJoined(context.serverName()))) {
@@ -110,7 +110,7 @@ public final class UserSearch {
         private void examineMember(Room room, StateEvent member) {
             String userId = member.getStateKey();
             if (resultsByUserId.containsKey(userId)
-                    || (Identifiers.isUserOfServer(userId, context.serverName()) && !accounts.isActive(userId))) {
+                    || (Identifiers.isUserOfServer(userId, context.serverName()) && !accounts.canBeMember(userId))) {
                 return;
             }
             examineProfile(

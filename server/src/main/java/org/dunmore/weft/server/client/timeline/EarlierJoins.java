@@ -25,9 +25,8 @@ final class EarlierJoins {
                         && graph.getEvent(index).getPosition() >= version.length();
                 index--) {
             StateEvent event = graph.getEvent(index);
-            if (isJoinOf(event, userId)
-                    && !room.isMemberHidden(event)
-                    && event.getTimestamp() <= token.replayTimestamp()) {
+            if (isJoinOf(event, userId) && event.getTimestamp() <= token.replayTimestamp()) {
+
                 return true;
             }
         }
@@ -43,9 +42,6 @@ final class EarlierJoins {
         StateEvent departure = version.length() == 0
                 ? null
                 : Memberships.findDeparture(graph.getStateEvent(version.frontier(), EventTypes.MEMBER, userId));
-        if (departure != null && room.isMemberHidden(requireNonNull(departure.getReplacedEvent()))) {
-            return 0;
-        }
         // The client stopped at whichever removal of that join won at the time, so at the first one or later.
         int joinPosition = departure == null
                 ? -1
@@ -56,9 +52,7 @@ final class EarlierJoins {
                 version.length() > 0 && index >= 0 && graph.getEvent(index).getPosition() > joinPosition;
                 index--) {
             StateEvent event = graph.getEvent(index);
-            boolean isCandidate = departure == null
-                    ? isJoinOf(event, userId) && !room.isMemberHidden(event)
-                    : isRemovalOf(event, userId);
+            boolean isCandidate = departure == null ? isJoinOf(event, userId) : isRemovalOf(event, userId);
             if (isCandidate && event.getPosition() < version.length()) {
                 resumePosition = event.getPosition() + 1;
             }

@@ -3,7 +3,6 @@ package org.dunmore.weft.server.client.timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,19 +28,7 @@ final class HistoryEndpoints {
     }
 
     CompletableFuture<Response> getMessages(Request request) {
-        RoomReader foundReader = services.findReader(request);
-        if (foundReader != null
-                && !foundReader.access().canReadRoom()
-                && foundReader.access().hasHiddenJoin()) {
-            // A reactivated account is a former member, but the history belongs to its earlier holder.
-            String start = HistoryToken.fromLogPosition(0).formatToken(foundReader);
-            return CompletableFuture.completedFuture(Response.fromJson(Map.of(
-                    "start",
-                    Objects.requireNonNullElse(request.findQueryParameter("from"), start),
-                    "chunk",
-                    List.of())));
-        }
-        RoomReader reader = TimelineServices.requireReadable(foundReader);
+        RoomReader reader = services.openReader(request);
         String direction = Objects.requireNonNullElse(request.findQueryParameter("dir"), "f");
         if (!direction.equals("b") && !direction.equals("f")) {
             throw MatrixException.createInvalidParameterError("query parameter dir must be b or f");

@@ -154,7 +154,7 @@ final class SyncRegistry {
         StateEvent member = version.length() == 0
                 ? null
                 : room.getStateGraph().getStateEvent(version.frontier(), EventTypes.MEMBER, userId);
-        boolean wasJoined = member != null && member.getMembership() == Membership.JOIN && !room.isMemberHidden(member);
+        boolean wasJoined = member != null && member.getMembership() == Membership.JOIN;
         return new RoomProgress(
                 token.changeNumber(), token.streamPosition(), wasJoined ? RoomCursor.fromVersion(version) : null);
     }
