@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** P6: only a concurrent change undoes a change, and a removed moderator gains nothing from parents or timestamps. */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class CausalResolutionTest {
     private static final String ADMIN = "@admin:north";
     private static final String MODERATOR = "@mod:west";

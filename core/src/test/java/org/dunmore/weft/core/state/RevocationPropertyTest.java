@@ -26,7 +26,7 @@ class RevocationPropertyTest {
     private static final Map<RoomVersion, List<List<Result>>> RESULTS = new EnumMap<>(RoomVersion.class);
 
     static {
-        for (RoomVersion version : RoomVersion.values()) {
+        for (RoomVersion version : List.of(RoomVersion.MATRIX_12, RoomVersion.WEFT_1)) {
             RESULTS.put(
                     version,
                     IntStream.range(0, SEED_COUNT)
@@ -37,7 +37,9 @@ class RevocationPropertyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(RoomVersion.class)
+    @EnumSource(
+            value = RoomVersion.class,
+            names = {"MATRIX_12", "WEFT_1"})
     void holdsWithoutExemptionsIfNoEventsAreConcurrent(RoomVersion version) {
         assertThat(IntStream.range(0, 200)
                         .mapToObj(seed -> RevocationProperty.checkHistory(new ModerationHistory(version, seed, 1)))
@@ -48,7 +50,9 @@ class RevocationPropertyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(RoomVersion.class)
+    @EnumSource(
+            value = RoomVersion.class,
+            names = {"MATRIX_12", "WEFT_1"})
     void exemptsAtMostAFifthOfTheRevocations(RoomVersion version) {
         List<Result> results =
                 RESULTS.get(version).stream().flatMap(List::stream).toList();

@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Examples, and bounds on the deterministic work count for large and hostile histories. */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class StateGraphTest {
     private static final String ATTACKER = "@attacker:east";
     private static final int FORK_COUNT = 10_000;

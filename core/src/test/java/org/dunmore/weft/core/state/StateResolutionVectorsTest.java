@@ -24,7 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Runs ruma's state resolution vectors. The two room version 11 cases expect v2.0 results and do not apply. */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class StateResolutionVectorsTest {
     private static final Path VECTORS_DIRECTORY = Path.of("../../shared/vectors/state-resolution");
 

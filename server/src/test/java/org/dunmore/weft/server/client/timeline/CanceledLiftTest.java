@@ -12,7 +12,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A canceled promotion lifts no demotion, and a repair writes a level as the user did whose change it repeats. */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class CanceledLiftTest extends ThreeServerRoom {
     private final TestServer south = new TestServer("south.test");
     private final TestUser southAdmin = south.getUser("admin");

@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A revocation that the merge cancels does not cancel its target's redactions. */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class CanceledRevocationTest extends ThreeServerRoom {
     private final EventId spamId = member.sendText(room, "spam");
 

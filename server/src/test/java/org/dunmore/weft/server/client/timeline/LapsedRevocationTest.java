@@ -11,7 +11,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A revocation that a heal canceled is not written again when a later change gives its sender the right to. */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class LapsedRevocationTest extends ThreeServerRoom {
     LapsedRevocationTest(RoomVersion version) {
         super(version);

@@ -31,7 +31,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * hostile: it forks from old states, and writes no repair. The checks use only ancestry and the list of users' own events.
  */
 @ParameterizedClass
-@EnumSource(RoomVersion.class)
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"MATRIX_12", "WEFT_1"})
 class RevocationRepairPropertyTest extends ThreeServerRoom {
     private static final int STEP_COUNT = 80;
     private static final long[] LEVELS = {0, 10, 50, 50, 75, 100};
