@@ -45,7 +45,7 @@ public final class JoinBenchmark {
                             MatrixClient.registerUser(endpoint, "user", null).join())
                     .toList();
             String sourceName = cluster.getServers().getFirst().name();
-            String roomId = users.getFirst().createRoom("history").join();
+            String roomId = users.getFirst().createRoom("history", null).join();
             List<MatrixClient> writers = users.subList(0, WRITER_COUNT);
             writers.forEach(writer -> writer.joinRoom(roomId, sourceName).join());
             List<String> lastIds = sendMessages(writers, roomId, messageCount);

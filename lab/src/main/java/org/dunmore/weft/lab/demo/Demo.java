@@ -40,7 +40,7 @@ final class Demo {
         users = cluster.getServers().stream()
                 .map(server -> DemoUser.registerUser(eventLoops, server, USERNAMES.get(server.index())))
                 .toList();
-        roomId = users.getFirst().client().createRoom("Operations").join();
+        roomId = users.getFirst().client().createRoom("Operations", null).join();
     }
 
     void runSplitAndHeal() throws IOException, InterruptedException {

@@ -11,6 +11,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The users and rooms of a scenario, a function of its seed. User {@code u} lives on server {@code u % serverCount}.
@@ -26,6 +28,7 @@ public record Population(int serverCount, int userCount, Set<Integer> hostileSer
     /**
      * One room.
      *
+     * @param version null for the servers' default
      * @param servers the member servers, ascending
      * @param creator an honest server's index, and so also its observer's
      * @param users the members, the most frequent sender first
@@ -35,6 +38,7 @@ public record Population(int serverCount, int userCount, Set<Integer> hostileSer
     public record Room(
             int index,
             String className,
+            @Nullable RoomVersion version,
             double weight,
             List<Integer> servers,
             int creator,
@@ -96,7 +100,16 @@ public record Population(int serverCount, int userCount, Set<Integer> hostileSer
                 otherUsers.stream().filter(user -> isHonest(getServerOf(user))).toList();
         List<Integer> targets = honestUsers.stream().limit(2L * moderatorCount).toList();
         List<Integer> moderators = targets.stream().limit(moderatorCount).toList();
-        return new Room(index, roomClass.name(), weight, List.copyOf(servers), creator, users, moderators, targets);
+        return new Room(
+                index,
+                roomClass.name(),
+                roomClass.version(),
+                weight,
+                List.copyOf(servers),
+                creator,
+                users,
+                moderators,
+                targets);
     }
 
     private static List<Integer> shuffleIndexes(Stream<Integer> indexes, RandomGenerator random) {

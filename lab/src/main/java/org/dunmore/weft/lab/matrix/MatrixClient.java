@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.URLEncoder;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -66,9 +67,12 @@ public record MatrixClient(HttpEndpoint endpoint, String userId, String accessTo
                         : CompletableFuture.failedFuture(failure));
     }
 
-    /** Creates a public room with shared history and returns its ID. */
-    public CompletableFuture<String> createRoom(String name) {
+    /** Creates a public room with shared history and returns its ID. A null {@code version} selects the default. */
+    public CompletableFuture<String> createRoom(String name, @Nullable RoomVersion version) {
         ObjectNode body = createObject().put("name", name).put("preset", "public_chat");
+        if (version != null) {
+            body.put("room_version", version.getIdentifier());
+        }
         return requestField(HttpMethod.POST, "/createRoom", body, "room_id");
     }
 

@@ -69,7 +69,7 @@ final class RoomSetup {
 
     private CreatedRoom createRoom(Population.Room room) {
         String roomId = accounts.getClient(room.creator())
-                .createRoom(room.className() + " " + room.index())
+                .createRoom(room.className() + " " + room.index(), room.version())
                 .join();
         Moderation.appointModerators(accounts, room, roomId);
         return new CreatedRoom(room.index(), roomId);

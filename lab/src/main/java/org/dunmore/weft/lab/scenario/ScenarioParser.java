@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.lab.cluster.ClusterSpec;
 import org.dunmore.weft.lab.hostile.Behavior;
 import org.dunmore.weft.lab.load.Population;
@@ -189,13 +190,17 @@ final class ScenarioParser {
 
     private void readRoomClasses(int userCount) {
         for (JsonField room : root.getField("rooms").listElements(1, MAX_COUNT)) {
-            room.checkFields("name", "count", "servers", "users", "weight");
+            room.checkFields("name", "count", "servers", "users", "weight", "room_version");
+            JsonField version = room.getField("room_version");
             RoomClass roomClass = new RoomClass(
                     room.getField("name").getString(),
                     room.getField("count").getInt(1, MAX_COUNT),
                     readRange(room.getField("servers"), serverCount),
                     readRange(room.getField("users"), userCount),
-                    room.getField("weight").getDouble(0, MAX_COUNT));
+                    room.getField("weight").getDouble(0, MAX_COUNT),
+                    version.isPresent()
+                            ? RoomVersion.findVersion(version.getChoice(RoomVersion.listIdentifiers()))
+                            : null);
             if (roomClasses.put(roomClass.name(), roomClass) != null) {
                 throw room.getField("name").createError("a name that no other class has");
             }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -97,8 +99,9 @@ final class SimulatedTraffic {
 
     void createRooms() {
         for (Population.Room room : population.rooms()) {
+            RoomVersion version = Objects.requireNonNullElse(room.version(), simulation.getRoomVersion());
             roomIds.add(
-                    simulation.awaitResult(simulation.getUser(room.creator()).createRoom("public")));
+                    simulation.awaitResult(simulation.getUser(room.creator()).createRoom("public", version)));
         }
         List<CompletableFuture<EventId>> joins = new ArrayList<>();
         for (Population.Room room : population.rooms()) {

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 public record SimulatedUser(Simulation simulation, SimulatedServer server, String id) {
     /** Creates a room with {@code joinRule}, which is {@code public} or {@code invite}. */
     public CompletableFuture<RoomId> createRoom(String joinRule) {
-        String content = "{\"room_version\":\"" + simulation.getRoomVersion().getIdentifier() + "\"}";
+        return createRoom(joinRule, simulation.getRoomVersion());
+    }
+
+    public CompletableFuture<RoomId> createRoom(String joinRule, RoomVersion version) {
+        String content = "{\"room_version\":\"" + version.getIdentifier() + "\"}";
         return runRequest(_ -> CompletableFuture.completedFuture(null), node -> {
                     RoomRegistry rooms = node.getRooms();
                     Room room = rooms.createRoom(id, content.getBytes(UTF_8));

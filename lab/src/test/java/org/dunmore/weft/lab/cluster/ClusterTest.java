@@ -41,7 +41,7 @@ class ClusterTest {
                     new HttpEndpoint(eventLoops, cluster.getServers().getFirst().clientUrl(), 1);
             MatrixClient client =
                     MatrixClient.registerUser(endpoint, "sender", null).join();
-            String roomId = client.createRoom("room").join();
+            String roomId = client.createRoom("room", null).join();
             String earlyId = client.sendMessage(roomId, "1", MatrixClient.createTextContent("early"))
                     .join();
             cluster.snapshotDisks(SERVER);

@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 
 class PopulationTest {
     private static final List<RoomClass> CLASSES = List.of(
-            new RoomClass("large", 2, new RoomClass.Range(10, 10), new RoomClass.Range(200, 200), 0.3),
-            new RoomClass("small", 200, new RoomClass.Range(1, 6), new RoomClass.Range(2, 30), 0.7));
+            new RoomClass("large", 2, new RoomClass.Range(10, 10), new RoomClass.Range(200, 200), 0.3, null),
+            new RoomClass("small", 200, new RoomClass.Range(1, 6), new RoomClass.Range(2, 30), 0.7, null));
 
     private final Population population = Population.createPopulation(7, 20, 600, Set.of(3, 19), CLASSES, 1);
 

@@ -90,6 +90,6 @@ class HealReportTest {
     private static Population createPopulation(Set<Integer> hostileServers) {
         RoomClass.Range three = new RoomClass.Range(3, 3);
         return Population.createPopulation(
-                1, 3, 3, hostileServers, List.of(new RoomClass("room", 1, three, three, 1)), 1);
+                1, 3, 3, hostileServers, List.of(new RoomClass("room", 1, three, three, 1, null)), 1);
     }
 }
