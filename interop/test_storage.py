@@ -104,6 +104,10 @@ class StorageTest(ClusterTestCase):
             )
 
     def test_redaction_after_a_ban_erases_the_text_on_the_banned_server_too(self):
+        for server in range(2):
+            config_file = self.directory / "servers" / str(server) / "weft.toml"
+            config_file.write_text("federation.erasure_quarantine_hours = 0.001\n" + config_file.read_text())
+        self.restart_servers("0-1")
         users = self.register_users("user")[:3]
         room_id = self.create_public_room(users)
         event_id = users[1].send_message(room_id, "patient data")

@@ -25,7 +25,7 @@ If the stream counted events that another source had already delivered, or an or
 ## Still open
 
 A live pack states no backlog, and a redaction that an earlier release stored has no source. For those, a late bundle is still evidence if no stream has announced more.
-In both cases no peer has told the origin of the demotion ([erasure.md](../docs/erasure.md#missing-events)).
+In both cases no peer has told the origin of the demotion ([erasure.md](../docs/erasure.md#quarantine)).
 `IncompleteRoomErasureTest.lateBundleIsNoEvidenceForARedactionFromALivePack` is expected to fail. Its bundle was written after the live pack, so it does state all that the source held at the delivery. The source learns of the demotion only later.
 
 An origin that took no bundle as evidence for a live pack passed that test. It failed `bundleRoundTripErasesForARedactionFromALivePack`, which has the same pack and bundle without a demotion,

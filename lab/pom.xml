@@ -69,10 +69,9 @@
                   <test>
                     BackdateAfterBanTest, DepartedServerTest, JoinTest, MembershipTest, ReadRightsTest, *Removal*Test,
                     WithheldLeaveTest, BundleInviteeTest, EndedInviteTest, ForkedInviteTest, InviteResolutionTest,
-                    InviteTest, HonestSealTest, ContestedErasureTest, ErasureEvidenceTest,
+                    InviteTest, HonestSealTest, ContestedErasureTest, ErasureEvidenceTest, Quarantine*Test,
                     ErasureTest, FormerMemberErasureTest, ProofNoticeTest, DiskLossTest, *RecoveryTest,
                     RecoveryPropertyTest, RestoredReopenerTest, UncomparedServerTest,
-                    !ErasureEvidenceTest#bannedOriginAcceptsTheModeratorsRequestOnceTheRelayIsLost,
                     !RecoveryTest#threeThousandRoomsReturnBeforeTheServerAnswers
                   </test>
                 </configuration>

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +53,6 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.pull.Pulls;
-import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomComparison;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -106,7 +106,6 @@ public final class Node implements Protocol, RoomGateway {
     private final RemovalSearch removalSearch;
     private final RoomComparison roomComparison;
     private final RoomRecovery recovery;
-    private final IncompleteTransfers transfers;
     private final Bundles bundles;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
@@ -147,9 +146,8 @@ public final class Node implements Protocol, RoomGateway {
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
         inviteInbox = new InviteInbox(context);
-        transfers = new IncompleteTransfers(context, peers, replicator);
         memberEvents = new MemberEventDelivery(
-                context, peers.getDirectory(), outbox, new InviteRenewal(context, replicator, transfers, this));
+                context, peers.getDirectory(), outbox, new InviteRenewal(context, replicator, this));
         offers = new Offers(context);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
@@ -162,7 +160,6 @@ public final class Node implements Protocol, RoomGateway {
                 memberEvents,
                 pulls,
                 recovery,
-                transfers,
                 () -> requireNonNull(eraser));
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
@@ -209,8 +206,8 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
-    public Eraser startEraser(Function<Room, RoomView> views) {
-        eraser = new Eraser(context, this, outbox, transfers, views, peers::isStorageAvailable);
+    public Eraser startEraser(Function<Room, RoomView> views, Duration quarantine) {
+        eraser = new Eraser(context, this, outbox, views, quarantine, peers::isStorageAvailable);
         return eraser;
     }
 
@@ -530,7 +527,7 @@ public final class Node implements Protocol, RoomGateway {
                 }
                 case Message.Heads heads -> {
                     originProbes.handleHeads(connection, heads);
-                    return transfers.handleHeads(connection, heads) + replicator.handleMessage(connection, heads);
+                    return replicator.handleMessage(connection, heads);
                 }
                 case RecoveryMessage recoveryMessage -> {
                     return recovery.handleMessage(connection, recoveryMessage);

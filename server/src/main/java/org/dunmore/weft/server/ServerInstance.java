@@ -206,7 +206,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 newDriver.getCounters(),
                 clientApi,
                 clientServer,
-                node.startEraser(clientApi::getView)));
+                node.startEraser(clientApi::getView, federation.erasureQuarantine())));
         return new Components(
                 newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
     }

@@ -66,14 +66,20 @@ public enum Table {
     OUTBOX(0x43),
     HANDED_OVER_ROOMS(0x44),
     PROOF_NOTICES(0x48),
+    /** Only data format 6 has rows. */
     REDACTION_SOURCES(0x49),
     WITHDRAWN_INVITES(0x4A),
     UNRECOVERED_PROOFS(0x4B),
+    /** Only data format 6 has rows. */
     INCOMPLETE_TRANSFERS(0x4C),
     BUNDLE_HEADS(0x4D),
     BUNDLE_RECEIPTS(0x4E),
     FIRST_DESCRIPTORS(0x4F),
     BUNDLE_PULLS(0xC0),
+
+    // Erasure: 0xB8-0xBF
+    RUNNING_TIME(0xB8),
+    ERASURE_REQUEST_TIMERS(0xB9),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

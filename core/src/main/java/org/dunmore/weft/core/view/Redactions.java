@@ -136,6 +136,12 @@ public final class Redactions {
         return isSuppressed ? Effect.SUPPRESSED : Effect.APPLIED;
     }
 
+    /** As {@link #computeEffect}, but {@link Effect#INVALID} for a contested redaction, which never justifies an erasure. */
+    public Effect computeErasureEffect(StoredEvent redaction, StoredEvent target) {
+        Effect effect = computeEffect(redaction, target);
+        return effect != Effect.INVALID && isContested(redaction, target) ? Effect.INVALID : effect;
+    }
+
     /**
      * Returns whether a stored event forbids an erasure for {@code redaction} for ever: a concurrent revocation or seal of
      * its sender, or a revocation of a user who gave the sender rights. That need not be effective, because an event that has yet to arrive can make it so.

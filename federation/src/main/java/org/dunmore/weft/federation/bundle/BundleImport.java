@@ -270,7 +270,6 @@ public final class BundleImport {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
-                bundles.transfers.recordBundleHeads(writer, heads, repeatedHeads != null);
             }
             default -> {}
         }

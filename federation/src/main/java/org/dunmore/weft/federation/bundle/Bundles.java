@@ -11,7 +11,6 @@ import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.pull.Pulls;
-import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
@@ -32,7 +31,6 @@ public final class Bundles {
     final ErasureReceipts erasureReceipts;
     final RoomRecovery recovery;
     final RecoveryRequests recoveryRequests;
-    final IncompleteTransfers transfers;
     private final InviteInbox inbox;
 
     public Bundles(
@@ -43,7 +41,6 @@ public final class Bundles {
             MemberEventDelivery memberEvents,
             Pulls pulls,
             RoomRecovery recovery,
-            IncompleteTransfers transfers,
             Supplier<Eraser> eraser) {
         this.context = context;
         this.directory = directory;
@@ -53,7 +50,6 @@ public final class Bundles {
         this.pulls = pulls;
         this.eraser = eraser;
         this.recovery = recovery;
-        this.transfers = transfers;
         recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());

@@ -2,6 +2,8 @@ package org.dunmore.weft.federation.erasure;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,11 +23,10 @@ import org.dunmore.weft.core.view.RedactionScan;
 import org.dunmore.weft.core.view.Redactions;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.erasure.ProofPublisher.Timing;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
 import org.dunmore.weft.federation.wire.Message.ProofList;
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Confirms the redactions of this server's events, and erases what any origin has confirmed (docs/erasure.md). */
 public final class Eraser {
-    /** Lets a demotion that arrives in the same heal as a moderator's redaction suppress it. */
-    private static final long CONFIRMATION_DELAY_MILLIS = 2000;
+    /** The default time in which a concurrent demotion can still cancel the redaction of another user's event. */
+    public static final Duration DEFAULT_QUARANTINE = Duration.ofDays(7);
 
     /**
      * The mean time after which this server publishes a proof that came in a pack but in no erasure event, so that all
@@ -49,13 +50,14 @@ public final class Eraser {
     /** Covers the verification of a certificate and a signature, and a write. */
     private static final long NOTICE_COST = 200;
 
+    private static final int MAX_DELETIONS_PER_SLICE = 1024;
+
     private final NodeContext context;
     private final RoomGateway gateway;
     private final Function<Room, RoomView> views;
     private final BooleanSupplier storageAvailable;
-    private final ConfirmationGate gate;
-    private final RedactionSources sources;
-    private final SourceQueries queries;
+    private final long quarantineMillis;
+    private final TopLevelServers topLevelServers = new TopLevelServers();
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
@@ -71,60 +73,69 @@ public final class Eraser {
             NodeContext context,
             RoomGateway gateway,
             Outbox outbox,
-            IncompleteTransfers transfers,
             Function<Room, RoomView> views,
+            Duration quarantine,
             BooleanSupplier storageAvailable) {
         this.context = context;
         this.gateway = gateway;
         this.views = views;
         this.storageAvailable = storageAvailable;
-        gate = new ConfirmationGate(context.scheduler(), gateway.getRecovery(), transfers);
+        quarantineMillis = quarantine.toMillis();
+        StoredTimers timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
                 context,
                 gateway,
                 jobs,
                 Table.UNCONFIRMED_REDACTIONS,
-                CONFIRMATION_DELAY_MILLIS,
-                gate::permitsConfirmation,
-                new ConfirmationPolicy());
-        TopLevelServers topLevelServers = new TopLevelServers();
-        AnswerListener answerListener = new AnswerListener();
-        queries = new SourceQueries(context, outbox, views, topLevelServers, answerListener::isRequestDue);
-        sources = new RedactionSources(context, transfers, queries, views, confirmer::reevaluateEntries);
-        requests = new ProofRequests(context, outbox, topLevelServers, answerListener);
+                timers,
+                (room, _) -> !gateway.getRecovery().isRecovering(room.getId()),
+                this::evaluateRedaction);
+        requests = new ProofRequests(context, outbox, topLevelServers, new AnswerListener());
         republisher = new ProofPublisher(
                 context,
                 gateway,
                 jobs,
                 Table.UNPUBLISHED_PROOFS,
-                REPUBLICATION_DELAY_MILLIS / 2
-                        + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS),
+                timers,
                 this::permitsRepublication,
                 new RepublicationPolicy());
         notices = new ProofNotices(context, outbox, jobs, views, topLevelServers);
         notices.startSending();
-        signer = new ProofSigner(context, gate, sources, outbox, views, topLevelServers, republisher);
+        signer = new ProofSigner(context, gateway, outbox, topLevelServers, republisher, timers, quarantineMillis);
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
-        new OperatorErasures(context.rooms(), jobs).startErasing();
+        new OperatorErasures(context.rooms(), jobs, this::eraseForOperator).startErasing();
         proofRecovery = new ProofRecovery(context, gateway.getRecovery(), outbox, topLevelServers, republisher);
         proofRecovery.startRecovery();
         queueEarlierRedactions();
+        jobs.addJob(this::deleteObsoleteRows);
     }
 
-    /** Returns whether everything that the stored events allow to be confirmed and erased has been. */
+    /** Returns whether everything that the stored events allow to be confirmed and erased by now has been. */
     public boolean isIdle() {
-        return jobs.isIdle() && !confirmer.isWaiting();
+        return jobs.isIdle() && !confirmer.hasDueEntries();
     }
 
     /** Erases the event of {@code request} if the peer may ask for that, and answers. */
     public void handleRequest(Connection connection, ErasureRequest request) {
-        if (!queries.answerQuery(connection, request)) {
-            signer.handleRequest(connection, request);
+        signer.handleRequest(connection, request);
+    }
+
+    /** Erases {@code target} without a quarantine: on all servers if this server is its origin, and otherwise on this one. */
+    public void eraseForOperator(Room room, StoredEvent target) {
+        if (target.getErasureProof() != null) {
+            return;
         }
+        if (signer.maySign(room, target)) {
+            signer.eraseOwnEvent(room, target);
+            requestedIds.add(target.getId());
+        } else if (target.getErasure() == null) {
+            room.eraseContent(target.getPosition(), null);
+        }
+        context.rooms().getErasureCodes().recordErasure(room.getId(), room.getEvent(target.getPosition()));
     }
 
     /**
@@ -147,8 +158,7 @@ public final class Eraser {
         // A missing target can still arrive with this server's removal, from a member that lacks the proof.
         boolean isSettled = room == null
                 || position >= 0
-                || !(room.getServers().isJoined(context.getServerName())
-                        || gate.transfers().hasMissingEvents(room));
+                || !(room.getServers().isJoined(context.getServerName()) || gateway.hasPendingEvents(room.getId()));
         context.scheduler()
                 .runAfterSync(() ->
                         connection.sendMessage(new ErasureReceipt(notice.roomId(), notice.eventId(), isSettled, null)));
@@ -224,6 +234,17 @@ public final class Eraser {
         });
     }
 
+    /** Deletes some rows that only data format 6 uses, and returns whether there were any. */
+    private boolean deleteObsoleteRows() {
+        List<byte[]> keys = new ArrayList<>();
+        for (Table table : List.of(Table.REDACTION_SOURCES, Table.INCOMPLETE_TRANSFERS)) {
+            context.store()
+                    .scanPrefix(table.createKey(), (key, _) -> keys.add(key) && keys.size() < MAX_DELETIONS_PER_SLICE);
+        }
+        keys.forEach(context.store()::delete);
+        return !keys.isEmpty();
+    }
+
     /** The missing events may include an erasure event with the same proof. */
     private boolean permitsRepublication(Room room, long delayEndMillis) {
         return !gateway.getRecovery().isRecovering(room.getId())
@@ -246,30 +267,31 @@ public final class Eraser {
         if (!ownTarget && levels.exceedsServer(levels.getRedactLevel(), context.getServerName())) {
             return null;
         }
-        Redactions.Effect effect = redactions.computeEffect(redaction, target);
-        if (effect == Redactions.Effect.INVALID || redactions.isContested(redaction, target)) {
+        Redactions.Effect effect = judgeRedaction(room, redaction, target);
+        if (effect != Redactions.Effect.APPLIED) {
             requests.cancelRequest(room, redaction.getPosition(), target);
-            return null;
+            return effect == Redactions.Effect.INVALID ? null : ProofPublisher.Request.createSuspended(target);
         }
-        if (effect == Redactions.Effect.SUPPRESSED) {
-            requests.cancelRequest(room, redaction.getPosition(), target);
-            return new ProofPublisher.Request(target, Timing.AFTER_STATE_CHANGE, null);
-        }
-        boolean isOriginJoined = room.getServers()
-                .isJoined(room.getOrigin(target).getCertificate().name());
-        if (!Redactions.isByAuthor(redaction, target)
-                && (ownTarget || !isOriginJoined)
-                && !sources.requireEvidence(room, redaction.getPosition(), target)) {
-            return new ProofPublisher.Request(target, Timing.AFTER_EVIDENCE, null);
-        }
+        long delayMillis = Redactions.isByAuthor(redaction, target) ? 0 : quarantineMillis;
         if (!ownTarget) {
             return new ProofPublisher.Request(
-                    target, Timing.AFTER_DELAY, () -> requests.requestProof(room, redaction, target));
+                    target, delayMillis, () -> requests.requestProof(room, redaction, target));
         }
         return new ProofPublisher.Request(
                 target,
-                Redactions.isByAuthor(redaction, target) ? Timing.NOW : Timing.AFTER_DELAY,
+                delayMillis,
                 context.rooms().canMerge(room) ? null : () -> eraseWithoutEvent(room, redaction, target));
+    }
+
+    /** A server that has left receives no demotion, so its quarantine runs only if no member could have written one. */
+    private Redactions.Effect judgeRedaction(Room room, StoredEvent redaction, StoredEvent target) {
+        Redactions.Effect effect = views.apply(room).getRedactions().computeErasureEffect(redaction, target);
+        return effect == Redactions.Effect.APPLIED
+                        && !Redactions.isByAuthor(redaction, target)
+                        && !room.getServers().isJoined(context.getServerName())
+                        && topLevelServers.outranksUser(room, redaction.getSender())
+                ? Redactions.Effect.SUPPRESSED
+                : effect;
     }
 
     /** A new key without a joined user cannot write an erasure event. Its proof leaves in the answer to a request. */
@@ -278,26 +300,15 @@ public final class Eraser {
         confirmer.removeEntry(room, redaction.getPosition());
     }
 
-    private final class ConfirmationPolicy implements ProofPublisher.Policy {
-        @Override
-        public ProofPublisher.@Nullable Request evaluateEntry(Room room, StoredEvent entry) {
-            return evaluateRedaction(room, entry);
-        }
-
-        @Override
-        public void onEntryRemoved(Room room, int position) {
-            sources.removeRedaction(room, position);
-        }
-    }
-
     private final class RepublicationPolicy implements ProofPublisher.Policy {
         @Override
         public ProofPublisher.Request evaluateEntry(Room room, StoredEvent erased) {
             if (notices.postponesPublication(room, erased.getPosition())) {
-                return new ProofPublisher.Request(erased, Timing.AFTER_STATE_CHANGE, null);
+                return ProofPublisher.Request.createSuspended(erased);
             }
-            return new ProofPublisher.Request(
-                    erased, requestedIds.remove(erased.getId()) ? Timing.NOW : Timing.AFTER_DELAY, null);
+            int delayMillis = REPUBLICATION_DELAY_MILLIS / 2
+                    + Math.floorMod(context.identity().certificate().key().hashCode(), REPUBLICATION_DELAY_MILLIS);
+            return new ProofPublisher.Request(erased, requestedIds.remove(erased.getId()) ? 0 : delayMillis, null);
         }
 
         @Override
@@ -308,13 +319,15 @@ public final class Eraser {
 
     private final class AnswerListener implements ProofRequests.Listener {
         @Override
-        public boolean isRequestDue(Room room, int redactionPosition) {
-            Redactions redactions = views.apply(room).getRedactions();
+        public @Nullable Long measureEffectiveMillis(Room room, int redactionPosition, StoredEvent target) {
             StoredEvent redaction = room.getEvent(redactionPosition);
-            StoredEvent target = requireNonNull(redactions.findTarget(redaction));
-            return redactions.computeEffect(redaction, target) == Redactions.Effect.APPLIED
-                    && !redactions.isContested(redaction, target)
-                    && gate.isComplete(room);
+            if (judgeRedaction(room, redaction, target) != Redactions.Effect.APPLIED) {
+                return null;
+            }
+            // An origin that has lost its author's redaction applies no quarantine to it either.
+            return Redactions.isByAuthor(redaction, target)
+                    ? Scheduler.NEVER
+                    : confirmer.measureWaitMillis(room, redactionPosition);
         }
 
         @Override
@@ -328,7 +341,7 @@ public final class Eraser {
 
         @Override
         public void onPostponed(Room room, int redactionPosition) {
-            confirmer.restartDelay(room, redactionPosition);
+            confirmer.addEntry(room, redactionPosition);
         }
 
         @Override

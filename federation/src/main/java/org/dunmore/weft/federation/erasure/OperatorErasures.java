@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.StoredEvent;
 
 /** Repeats the operator's erasures on the events that a restore has brought back, from the backup or from a peer. */
 final class OperatorErasures {
@@ -16,6 +18,7 @@ final class OperatorErasures {
 
     private final RoomRegistry rooms;
     private final BackgroundJobs jobs;
+    private final BiConsumer<Room, StoredEvent> eraser;
     private final BackgroundJobs.Job job = this::eraseNextEvents;
     private final ArrayDeque<Target> uncheckedTargets = new ArrayDeque<>();
 
@@ -24,7 +27,8 @@ final class OperatorErasures {
 
     private record Target(RoomId roomId, EventId eventId) {}
 
-    OperatorErasures(RoomRegistry rooms, BackgroundJobs jobs) {
+    OperatorErasures(RoomRegistry rooms, BackgroundJobs jobs, BiConsumer<Room, StoredEvent> eraser) {
+        this.eraser = eraser;
         this.rooms = rooms;
         this.jobs = jobs;
     }
@@ -54,7 +58,7 @@ final class OperatorErasures {
                         .computeIfAbsent(target.roomId, _ -> new ArrayList<>())
                         .add(target);
             } else if (room.getEvent(position).getErasure() == null) {
-                room.eraseContent(position, null);
+                eraser.accept(room, room.getEvent(position));
             }
         }
         return !uncheckedTargets.isEmpty();

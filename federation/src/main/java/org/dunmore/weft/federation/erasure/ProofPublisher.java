@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.erasure;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,27 +26,22 @@ import org.jspecify.annotations.Nullable;
 final class ProofPublisher {
     private static final long POLL_MILLIS = 1000;
 
-    /** The stored value of an entry whose last evaluation gave {@link Timing#AFTER_STATE_CHANGE}. Others have none. */
-    private static final byte[] SUSPENDED_VALUE = {1};
-
-    /** When a proof may be published. */
-    enum Timing {
-        NOW,
-        /** After the publisher's delay, once its {@link Gate} is open, if the policy still asks for it then. */
-        AFTER_DELAY,
-        /** Not before {@link #reevaluateEntries(Room)}, and then as {@link #AFTER_DELAY}. */
-        AFTER_EVIDENCE,
-        /** Not in the room's current state. */
-        AFTER_STATE_CHANGE
-    }
+    /** The pause between two passes over a whole queue, for each of its entries. Entries can stay for days. */
+    private static final long PASS_PAUSE_MILLIS_PER_ENTRY = 2;
 
     /**
      * Asks for the stored proof of {@code target}, or for this server's signature if it has none.
      *
+     * @param delayMillis the running time for which each evaluation must have asked for that
      * @param action if not null, it runs instead, and the entry stays queued
      */
     record Request(
-            StoredEvent target, Timing timing, @Nullable Runnable action) {}
+            StoredEvent target, long delayMillis, @Nullable Runnable action) {
+        /** Asks for nothing in the room's current state, and resets the entry's timer. */
+        static Request createSuspended(StoredEvent target) {
+            return new Request(target, Scheduler.NEVER, null);
+        }
+    }
 
     /** Decides what an entry of the queue needs. */
     interface Policy {
@@ -67,7 +61,7 @@ final class ProofPublisher {
     private final RoomGateway gateway;
     private final BackgroundJobs jobs;
     private final Table table;
-    private final long delayMillis;
+    private final StoredTimers timers;
     private final Gate gate;
     private final Policy policy;
     private final Alarm pollAlarm;
@@ -78,14 +72,14 @@ final class ProofPublisher {
             RoomGateway gateway,
             BackgroundJobs jobs,
             Table table,
-            long delayMillis,
+            StoredTimers timers,
             Gate gate,
             Policy policy) {
         this.context = context;
         this.gateway = gateway;
         this.jobs = jobs;
         this.table = table;
-        this.delayMillis = delayMillis;
+        this.timers = timers;
         this.gate = gate;
         this.policy = policy;
         pollAlarm = new Alarm(context.scheduler(), this::pollQueues);
@@ -105,30 +99,23 @@ final class ProofPublisher {
         policy.onEntryRemoved(room, position);
     }
 
-    /** Makes the entry at {@code position} wait for a whole delay again. */
-    void restartDelay(Room room, int position) {
-        OriginQueue queue = queues.get(room.getOrigin(room.getEvent(position)));
-        if (queue != null) {
-            queue.restartDelay(position);
-        }
+    /** Returns the running time for which the entry at {@code position} has not been suspended, or 0 if there is none. */
+    long measureWaitMillis(Room room, int position) {
+        return isQueued(room, position) ? timers.measureElapsedMillis(createKey(room, position)) : 0;
     }
 
     void reevaluateEntries() {
         queues.values().forEach(queue -> queue.startPassFrom(0));
     }
 
-    void reevaluateEntries(Room room) {
-        queues.values().stream().filter(queue -> queue.room.equals(room)).forEach(queue -> queue.startPassFrom(0));
-    }
-
     boolean isQueued(Room room, int position) {
         return context.store().get(createKey(room, position)) != null;
     }
 
-    /** Returns whether a proof waits for its delay or for permission to send. */
-    boolean isWaiting() {
-        return queues.values().stream()
-                .anyMatch(queue -> queue.delayEndMillis != Scheduler.NEVER || queue.sendPermit != null);
+    /** Returns whether a proof whose delay has ended is not yet published, or waits for permission to send. */
+    boolean hasDueEntries() {
+        long now = context.scheduler().getNow();
+        return queues.values().stream().anyMatch(queue -> queue.delayEndMillis <= now || queue.sendPermit != null);
     }
 
     private byte[] createKey(Room room, int position) {
@@ -158,16 +145,10 @@ final class ProofPublisher {
         private int evaluatedFrontier;
         private @Nullable CompletableFuture<Void> sendPermit;
 
-        /** The entries below this position have waited for the delay. */
-        private int dueLength;
-
-        /** The entries below this position will have waited at {@link #delayEndMillis}. */
-        private int delayedLength;
-
-        /** The first entry of this pass that had waited for the delay, but lacked evidence. */
-        private int postponedPosition = NO_PASS;
-
+        /** The earliest end of the delay of an entry that waits, on the monotonic clock. */
         private long delayEndMillis = Scheduler.NEVER;
+
+        private long nextPassMillis = Scheduler.DISTANT_PAST;
 
         OriginQueue(Room room, int originIndex) {
             this.originIndex = originIndex;
@@ -181,15 +162,12 @@ final class ProofPublisher {
         }
 
         void startPassIfDue() {
-            if (nextPosition != NO_PASS) {
+            if (nextPosition != NO_PASS
+                    || context.scheduler().getNow() < nextPassMillis
+                    || (evaluatedFrontier == room.getCurrentFrontier() && !hasDelayEnded(delayEndMillis))) {
                 return;
             }
-            if (hasDelayEnded()) {
-                dueLength = delayedLength;
-                delayEndMillis = Scheduler.NEVER;
-            } else if (evaluatedFrontier == room.getCurrentFrontier()) {
-                return;
-            }
+            delayEndMillis = Scheduler.NEVER;
             evaluatedFrontier = room.getCurrentFrontier();
             startPassFrom(0);
         }
@@ -207,21 +185,19 @@ final class ProofPublisher {
                 Request request = policy.evaluateEntry(room, room.getEvent(position));
                 if (request == null) {
                     removeEntry(room, position);
-                } else if (request.timing == Timing.AFTER_STATE_CHANGE) {
-                    setSuspended(key, true);
-                } else if (setSuspended(key, false) && request.timing != Timing.NOW) {
-                    restartDelay(position);
-                } else if (request.timing != Timing.NOW && position >= dueLength) {
-                    startDelay();
-                } else if (request.timing == Timing.AFTER_EVIDENCE) {
-                    postponedPosition = Math.min(postponedPosition, position);
-                } else if (request.action != null) {
-                    request.action.run();
-                } else if (context.rooms().canMerge(room)) {
-                    proofs.put(request.target.getId(), obtainProof(request.target));
-                    removeEntry(room, position);
+                } else if (request.delayMillis == Scheduler.NEVER) {
+                    timers.stopTimer(key);
+                } else if (request.delayMillis == 0 || awaitDelay(key, request.delayMillis)) {
+                    if (request.action != null) {
+                        request.action.run();
+                    } else if (context.rooms().canMerge(room)) {
+                        proofs.put(request.target.getId(), obtainProof(request.target));
+                        removeEntry(room, position);
+                    }
                 }
             }
+            nextPassMillis =
+                    Math.max(nextPassMillis, context.scheduler().getNow()) + keys.size() * PASS_PAUSE_MILLIS_PER_ENTRY;
             if (!proofs.isEmpty()) {
                 context.rooms().authorErasure(room, proofs);
             }
@@ -229,12 +205,8 @@ final class ProofPublisher {
                 return true;
             }
             nextPosition = NO_PASS;
-            dueLength = Math.min(dueLength, postponedPosition);
-            postponedPosition = NO_PASS;
             if (listKeys(0, 1).isEmpty()) {
                 queues.remove(room.getChains().getOrigins().get(originIndex), this);
-            } else if (hasDelayEnded()) {
-                startPassIfDue();
             }
             return false;
         }
@@ -253,30 +225,20 @@ final class ProofPublisher {
             return sendPermit == null;
         }
 
-        /** Returns whether that changed the entry {@code key}. */
-        private boolean setSuspended(byte[] key, boolean suspended) {
-            boolean changed = Arrays.equals(context.store().get(key), SUSPENDED_VALUE) != suspended;
-            if (changed) {
-                context.store().put(key, suspended ? SUSPENDED_VALUE : new byte[0]);
+        /** Returns whether the entry {@code key} has waited for {@code delayMillis}, and otherwise schedules a pass for then. */
+        private boolean awaitDelay(byte[] key, long delayMillis) {
+            long endMillis = delayMillis
+                    - timers.measureElapsedMillis(key)
+                    + context.scheduler().getNow();
+            boolean hasEnded = hasDelayEnded(endMillis);
+            if (!hasEnded) {
+                delayEndMillis = Math.min(delayEndMillis, endMillis);
             }
-            return changed;
+            return hasEnded;
         }
 
-        void restartDelay(int position) {
-            dueLength = Math.min(dueLength, position);
-            delayEndMillis = Scheduler.NEVER;
-            startDelay();
-        }
-
-        private void startDelay() {
-            if (delayEndMillis == Scheduler.NEVER) {
-                delayEndMillis = context.scheduler().getNow() + delayMillis;
-                delayedLength = room.getLength();
-            }
-        }
-
-        private boolean hasDelayEnded() {
-            return context.scheduler().getNow() >= delayEndMillis && gate.isOpen(room, delayEndMillis);
+        private boolean hasDelayEnded(long endMillis) {
+            return context.scheduler().getNow() >= endMillis && gate.isOpen(room, endMillis);
         }
 
         private ErasureProof obtainProof(StoredEvent target) {

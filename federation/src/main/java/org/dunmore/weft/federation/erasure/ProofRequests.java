@@ -5,10 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.ErasureProof;
+import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.gateway.Delivery;
@@ -18,6 +19,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.Answer;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Obtains proofs from origins that have left a room. Their {@link ProofSigner} answers. */
 final class ProofRequests {
@@ -25,8 +27,9 @@ final class ProofRequests {
 
     /** Receives the outcomes of requests. */
     interface Listener {
-        /** Returns whether the redaction at {@code redactionPosition} justifies a request at this moment. */
-        boolean isRequestDue(Room room, int redactionPosition);
+        /** Returns for how long the redaction at {@code redactionPosition} has justified a request, or null if it does not. */
+        @Nullable
+        Long measureEffectiveMillis(Room room, int redactionPosition, StoredEvent target);
 
         /** This server has received and verified {@code proof}. */
         void onProof(Room room, StoredEvent target, ErasureProof proof);
@@ -53,15 +56,11 @@ final class ProofRequests {
         this.listener = listener;
     }
 
-    /**
-     * Asks the origin of {@code target} for a proof, if it has left and this server is at the top level, was there at the
-     * origin's removal, or wrote {@code redaction}. In the last case the origin only returns a proof that it has signed by itself.
-     */
+    /** Asks the origin of {@code target} for a proof, if it has left and this server is at the top level or was at its removal. */
     void requestProof(Room room, StoredEvent redaction, StoredEvent target) {
         ServerCertificate origin = room.getOrigin(target).getCertificate();
         if (room.getServers().isJoined(origin.name())
                 || !(topLevelServers.includesServer(room, context.getServerName())
-                        || Identifiers.isUserOfServer(redaction.getSender(), context.getServerName())
                         || topLevelServers.includedServerAtRemoval(room, context.getServerName(), origin.name()))) {
             return;
         }
@@ -85,8 +84,7 @@ final class ProofRequests {
 
     List<ErasureRequest> listRequests(String originName) {
         return getDeliveries(originName).values().stream()
-                .filter(RequestDelivery::isDue)
-                .map(RequestDelivery::createRequest)
+                .flatMap(delivery -> Stream.ofNullable(delivery.createRequest()))
                 .toList();
     }
 
@@ -117,16 +115,13 @@ final class ProofRequests {
 
         @Override
         protected void sendMessage(Connection connection) {
-            if (isDue()) {
-                connection.sendMessage(createRequest());
+            ErasureRequest request = createRequest();
+            if (request != null) {
+                connection.sendMessage(request);
             } else {
                 listener.onPostponed(room, redactionPosition);
                 cancelDelivery();
             }
-        }
-
-        boolean isDue() {
-            return listener.isRequestDue(room, redactionPosition);
         }
 
         void cancelDelivery() {
@@ -134,8 +129,15 @@ final class ProofRequests {
             finishDelivery();
         }
 
+        /** Returns null if the redaction no longer justifies a request. */
+        @Nullable
         ErasureRequest createRequest() {
-            return new ErasureRequest(room.getId(), eventId);
+            StoredEvent target = room.getEvent(targetPosition);
+            Long effectiveMillis = listener.measureEffectiveMillis(room, redactionPosition, target);
+            return effectiveMillis == null
+                    ? null
+                    : new ErasureRequest(
+                            room.getId(), eventId, effectiveMillis, new EventCodec().encode(room.rebuildEvent(target)));
         }
 
         @Override

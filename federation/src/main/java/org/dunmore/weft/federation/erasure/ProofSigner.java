@@ -4,14 +4,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.ErasureProof;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.OfferDelivery;
 import org.dunmore.weft.federation.gateway.Outbox;
@@ -20,10 +21,11 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the {@link ProofRequests} of other servers. An origin that has left learns of no later demotion, so it signs only
- * for the {@link TopLevelServers}, and only once the requester holds every demotion that the origin holds.
+ * for the {@link TopLevelServers}, after the quarantine, and once the requester holds every demotion that the origin holds.
  */
 final class ProofSigner {
     /** A requester of an earlier release cancels a request up to 1 s after it has stored the demotion. */
@@ -32,56 +34,71 @@ final class ProofSigner {
     private record Requester(Room room, String serverName) {}
 
     private final NodeContext context;
-    private final ConfirmationGate gate;
-    private final RedactionSources sources;
+    private final RoomGateway gateway;
     private final Outbox outbox;
-    private final Function<Room, RoomView> views;
     private final TopLevelServers topLevelServers;
     private final ProofPublisher republisher;
+    private final StoredTimers timers;
+    private final long quarantineMillis;
     private final Map<Requester, TipsOffer> offers = new HashMap<>();
 
     ProofSigner(
             NodeContext context,
-            ConfirmationGate gate,
-            RedactionSources sources,
+            RoomGateway gateway,
             Outbox outbox,
-            Function<Room, RoomView> views,
             TopLevelServers topLevelServers,
-            ProofPublisher republisher) {
+            ProofPublisher republisher,
+            StoredTimers timers,
+            long quarantineMillis) {
         this.context = context;
-        this.gate = gate;
-        this.sources = sources;
+        this.gateway = gateway;
         this.outbox = outbox;
-        this.views = views;
         this.topLevelServers = topLevelServers;
         this.republisher = republisher;
+        this.timers = timers;
+        this.quarantineMillis = quarantineMillis;
     }
 
     /** The requester never asks again once it has the proof, so the answer waits until the erasure is durable. */
     void handleRequest(Connection connection, ErasureRequest request) {
-        String requesterName = connection.getPeer().getName();
         ErasureReceipt receipt =
-                answerRequest(requesterName, request, room -> confirmTips(room, connection), Set.of(requesterName));
+                answerRequest(connection.getPeer().getName(), request, room -> confirmTips(room, connection));
         context.scheduler().runAfterSync(() -> connection.sendMessage(receipt));
     }
 
     /** {@code isRequesterInformed} tests whether the requester held the room's power events when it made {@code request}. */
     ErasureReceipt answerRequest(String requesterName, ErasureRequest request, Predicate<Room> isRequesterInformed) {
-        // A bundle's request can be older than the heads of its writer that this server lacks.
-        return answerRequest(requesterName, request, isRequesterInformed, Set.of());
-    }
-
-    private ErasureReceipt answerRequest(
-            String requesterName, ErasureRequest request, Predicate<Room> isRequesterInformed, Set<String> judgeNames) {
         Room room = context.rooms().findRoom(request.roomId());
         int position = room == null ? -1 : room.findPosition(request.eventId());
-        if (room == null || position < 0) {
-            return new ErasureReceipt(request.roomId(), request.eventId(), false, null);
+        Event lostTarget = position < 0 ? decodeTarget(request) : null;
+        if (room == null || (position < 0 && lostTarget == null)) {
+            return createReceipt(request, false, null);
         }
-        boolean settled = settleRequest(requesterName, room, room.getEvent(position), isRequesterInformed, judgeNames);
-        StoredEvent target = room.getEvent(position);
-        return new ErasureReceipt(
-                request.roomId(), request.eventId(), settled, maySign(room, target) ? target.getErasureProof() : null);
+        if (position >= 0 && !maySign(room, room.getEvent(position))) {
+            return createReceipt(request, true, null);
+        }
+        ErasureProof storedProof = position < 0 ? null : room.getEvent(position).getErasureProof();
+        if (storedProof != null) {
+            return createReceipt(request, true, storedProof);
+        }
+        // A member receives the redaction, or its own removal. Arriving events can change the top level.
+        if (room.getServers().isJoined(context.getServerName())
+                || gateway.getRecovery().isRecovering(room.getId())
+                || gateway.hasPendingEvents(room.getId())) {
+            return createReceipt(request, false, null);
+        }
+        if (!topLevelServers.includesServer(room, requesterName)) {
+            return createReceipt(request, true, null);
+        }
+        if (measureEffectiveMillis(room, request) < quarantineMillis || !isRequesterInformed.test(room)) {
+            return createReceipt(request, false, null);
+        }
+        return createReceipt(
+                request,
+                true,
+                lostTarget == null
+                        ? eraseOwnEvent(room, room.getEvent(position))
+                        : ErasureProof.signErasure(context.identity(), lostTarget.origin(), lostTarget.id()));
     }
 
     boolean maySign(Room room, StoredEvent target) {
@@ -92,51 +109,44 @@ final class ProofSigner {
     }
 
     /** Erases this server's copy of {@code target}, and queues the proof for an erasure event. Requires {@link #maySign}. */
-    void eraseOwnEvent(Room room, StoredEvent target) {
-        room.eraseContent(
-                target.getPosition(),
-                ErasureProof.signErasure(
-                        context.identity(),
-                        room.getOrigin(target).getCertificate().key(),
-                        target.getId()));
+    ErasureProof eraseOwnEvent(Room room, StoredEvent target) {
+        ErasureProof proof = ErasureProof.signErasure(
+                context.identity(), room.getOrigin(target).getCertificate().key(), target.getId());
+        room.eraseContent(target.getPosition(), proof);
         republisher.addEntry(room, target.getPosition());
+        context.store().delete(createTimerKey(room, target.getId()));
+        return proof;
     }
 
-    /** Erases {@code target} if that is permitted now, and returns whether the answer is final. */
-    private boolean settleRequest(
-            String requesterName,
-            Room room,
-            StoredEvent target,
-            Predicate<Room> isRequesterInformed,
-            Set<String> judgeNames) {
-        if (!maySign(room, target) || target.getErasureProof() != null) {
-            return true;
-        }
-        // A member receives the redaction, or its own removal.
-        if (room.getServers().isJoined(context.getServerName())) {
-            return false;
-        }
-        boolean isTopLevel = topLevelServers.includesServer(room, requesterName);
-        // The offer of the tips overlaps the wait for missing events, during which the requester's backoff grows.
-        boolean informed = isTopLevel && isRequesterInformed.test(room);
-        // Missing events may include a demotion.
-        if (!gate.isComplete(room, judgeNames)) {
-            return false;
-        }
-        if (!isTopLevel) {
-            // This server may be about to confirm a redaction that it holds.
-            RoomView view = views.apply(room);
-            StoredEvent redaction = view.showContent(target.getPosition(), view.createDependencies())
-                    .redaction();
-            if (redaction != null) {
-                sources.recordRequest(room, redaction, requesterName);
-            }
-            return redaction == null;
-        }
-        if (informed) {
-            eraseOwnEvent(room, target);
-        }
-        return informed;
+    /** A requester of an earlier release applies no quarantine, so this server counts it from the first request. */
+    private long measureEffectiveMillis(Room room, ErasureRequest request) {
+        Long statedMillis = request.effectiveMillis();
+        return statedMillis != null
+                ? statedMillis
+                : timers.measureElapsedMillis(createTimerKey(room, request.eventId()));
+    }
+
+    private static byte[] createTimerKey(Room room, EventId targetId) {
+        return Table.ERASURE_REQUEST_TIMERS
+                .startKey()
+                .writeInt(room.getNumber())
+                .writeBytes(targetId.toBytes())
+                .toByteArray();
+    }
+
+    /** Returns null unless the encoding proves the event's room. An ID alone could be of a room in which the requester has no rights. */
+    private static @Nullable Event decodeTarget(ErasureRequest request) {
+        Event event = request.encodedEvent().length == 0 ? null : new EventCodec().decode(request.encodedEvent());
+        return event != null
+                        && event.id().equals(request.eventId())
+                        && event.getRoomId().equals(request.roomId())
+                ? event
+                : null;
+    }
+
+    private static ErasureReceipt createReceipt(
+            ErasureRequest request, boolean isSettled, @Nullable ErasureProof proof) {
+        return new ErasureReceipt(request.roomId(), request.eventId(), isSettled, proof);
     }
 
     /** Offers the room's tips unless that was done, and returns whether the peer has had time to act on them. */

@@ -15,12 +15,20 @@ import org.dunmore.weft.core.state.RoomState;
 
 /** The servers of a room's joined users with the highest power level, if that level permits redactions. */
 final class TopLevelServers {
-    private record CachedNames(int frontier, Set<String> serverNames, Map<String, Set<String>> namesByDepartedServer) {}
+    private record TopLevel(long level, Set<String> serverNames) {}
+
+    private record CachedNames(int frontier, TopLevel topLevel, Map<String, Set<String>> namesByDepartedServer) {}
 
     private final Map<Room, CachedNames> cache = new HashMap<>();
 
     boolean includesServer(Room room, String serverName) {
-        return getNames(room).serverNames.contains(serverName);
+        return getNames(room).topLevel.serverNames.contains(serverName);
+    }
+
+    /** Returns whether a joined user who may redact has a higher level than {@code userId}. */
+    boolean outranksUser(Room room, String userId) {
+        return getNames(room).topLevel.level
+                > room.getCurrentState().getPowerLevels().getUserLevel(userId);
     }
 
     /** Returns whether {@code serverName} was at the top level at a removal of {@code departedName}, which knows no later state. */
@@ -33,7 +41,7 @@ final class TopLevelServers {
                                 .streamRemovalPositions(departedName)
                                 .mapToObj(position ->
                                         room.getState(room.getEvent(position).getFrontierAfter()))
-                                .flatMap(state -> findServerNames(state).stream())
+                                .flatMap(state -> findTopLevel(state).serverNames.stream())
                                 .collect(Collectors.toSet()))
                 .contains(serverName);
     }
@@ -41,14 +49,13 @@ final class TopLevelServers {
     private CachedNames getNames(Room room) {
         CachedNames cached = cache.get(room);
         if (cached == null || cached.frontier != room.getCurrentFrontier()) {
-            cached = new CachedNames(
-                    room.getCurrentFrontier(), findServerNames(room.getCurrentState()), new HashMap<>());
+            cached = new CachedNames(room.getCurrentFrontier(), findTopLevel(room.getCurrentState()), new HashMap<>());
             cache.put(room, cached);
         }
         return cached;
     }
 
-    private static Set<String> findServerNames(RoomState state) {
+    private static TopLevel findTopLevel(RoomState state) {
         PowerLevels levels = state.getPowerLevels();
         NavigableMap<Long, Set<String>> namesByLevel = new TreeMap<>();
         state.forEach(event -> {
@@ -61,6 +68,8 @@ final class TopLevelServers {
                         .add(Identifiers.getServerName(event.getStateKey()));
             }
         });
-        return namesByLevel.isEmpty() ? Set.of() : namesByLevel.lastEntry().getValue();
+        return namesByLevel.isEmpty()
+                ? new TopLevel(Long.MIN_VALUE, Set.of())
+                : new TopLevel(namesByLevel.lastKey(), namesByLevel.lastEntry().getValue());
     }
 }

@@ -19,7 +19,6 @@ public abstract class Delivery {
         INVITE_UPDATE(32, 2000, 300_000),
         PULL(32, 2000, 300_000),
         ERASURE_REQUEST(32, 2000, 300_000),
-        ERASURE_QUERY(32, 2000, 300_000),
         PROOF_LIST_REQUEST(32, 2000, 300_000, Message.ProofListRequest.FEATURE),
         ERASURE_NOTICE(32, 2000, 300_000, Protocol.PROOF_NOTICES_FEATURE);
 

@@ -6,7 +6,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -26,12 +25,9 @@ public final class InviteRenewal {
 
     private final NodeContext context;
     private final Replicator replicator;
-    private final IncompleteTransfers transfers;
     private final RoomGateway gateway;
 
-    public InviteRenewal(
-            NodeContext context, Replicator replicator, IncompleteTransfers transfers, RoomGateway gateway) {
-        this.transfers = transfers;
+    public InviteRenewal(NodeContext context, Replicator replicator, RoomGateway gateway) {
         this.context = context;
         this.replicator = replicator;
         this.gateway = gateway;
@@ -41,11 +37,6 @@ public final class InviteRenewal {
     void renewInvite(Room room, StateEvent invite, Runnable callback) {
         long now = context.scheduler().getNow();
         scheduleAttempt(room, invite, callback, now, now);
-    }
-
-    /** A stream can break off and resume, so an incomplete transfer counts too. */
-    private boolean hasBacklog(Room room) {
-        return gateway.hasPendingEvents(room.getId()) || transfers.hasMissingEvents(room);
     }
 
     private void scheduleAttempt(
@@ -59,7 +50,7 @@ public final class InviteRenewal {
             if (gateway.getRecovery().isRecovering(room.getId())
                     || (now - newProgressMillis < MAX_BACKLOG_WAIT_MILLIS
                             && now - startMillis < MAX_TRANSFER_WAIT_MILLIS
-                            && hasBacklog(room))) {
+                            && gateway.hasPendingEvents(room.getId()))) {
                 scheduleAttempt(room, invite, callback, startMillis, newProgressMillis);
             } else {
                 var _ = gateway.prepareSend(room.getId())

@@ -7,7 +7,6 @@ import java.util.Set;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class LinkState {
     final LinkSender sender;
     final AnnouncedTips announcedTips;
-
-    /** The earliest time of the next request by {@link IncompleteTransfers}. */
-    long nextHeadsRequestMillis = Scheduler.DISTANT_PAST;
 
     private final LocalRoom local;
     private final Peer peer;

@@ -1,7 +1,6 @@
 package org.dunmore.weft.federation.reconcile;
 
 import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.jspecify.annotations.Nullable;
 
@@ -70,15 +69,6 @@ public final class OfflinePackImport implements PackSource {
         return BLOCKING_SLICE_COST;
     }
 
-    private LogRange commitImport(PackImport packImport) {
-        replica.committingWriterName = packImport.getNewCount() > 0 ? serverName : null;
-        try {
-            return replica.getLocalRoom().sendLimit().commitImport(packImport);
-        } finally {
-            replica.committingWriterName = null;
-        }
-    }
-
     private void advanceImport() {
         if (currentImport == null || currentImport.isAborted()) {
             importer.endAuthorization(this);
@@ -93,7 +83,8 @@ public final class OfflinePackImport implements PackSource {
                 && packImport.hashSlice(RoomImporter.HASHING_SLICE_COST)
                 && importer.authorizeSlice(this, packImport)) {
             importer.endAuthorization(this);
-            importer.prepareForwarding(packImport, commitImport(packImport), bytes);
+            importer.prepareForwarding(
+                    packImport, replica.getLocalRoom().sendLimit().commitImport(packImport), bytes);
             newCount = packImport.getNewCount();
             done = true;
         }

@@ -142,11 +142,6 @@ final class RoomImporter {
         return authorizingStream;
     }
 
-    @Nullable
-    String getLastSenderName() {
-        return lastSenderName;
-    }
-
     DeliveredEvents trackDeliveries(String serverName) {
         return deliveriesByServer.computeIfAbsent(serverName, _ -> new DeliveredEvents(room.getLength()));
     }

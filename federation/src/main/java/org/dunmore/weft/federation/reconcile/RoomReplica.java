@@ -66,10 +66,6 @@ public final class RoomReplica {
     private final PackStore packs;
     private List<Peer> members = List.of();
 
-    /** The writer of the bundle whose pack is being committed, or null. */
-    @Nullable
-    String committingWriterName;
-
     RoomReplica(
             Owner owner, NodeContext context, PeerManager peers, SharedResources shared, Room room, int durableLength) {
         this.owner = owner;

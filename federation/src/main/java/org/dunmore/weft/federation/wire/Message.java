@@ -290,8 +290,15 @@ public sealed interface Message {
     /** Answers an {@link Invite}, {@link InviteUpdate} or {@link InviteRedaction}, once its effect is durable. */
     record InviteReceipt(RoomId roomId, EventId eventId, InviteStatus status) implements Answer {}
 
-    /** Asks a server that has left the room to consent to the erasure of its event {@code eventId}. */
-    record ErasureRequest(RoomId roomId, EventId eventId) implements RoomMessage {}
+    /**
+     * Asks a server that has left the room to consent to the erasure of its event {@code eventId}.
+     *
+     * @param effectiveMillis the sender's running time since the redaction took effect. Null from an earlier release
+     * @param encodedEvent the event's canonical encoding, which proves its room. Empty from an earlier release
+     */
+    record ErasureRequest(
+            RoomId roomId, EventId eventId, @Nullable Long effectiveMillis, byte[] encodedEvent)
+            implements RoomMessage {}
 
     /** Answers an {@link ErasureRequest}. A null {@code proof} is a refusal, which is final only if {@code settled}. */
     record ErasureReceipt(

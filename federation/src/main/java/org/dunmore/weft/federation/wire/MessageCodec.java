@@ -144,7 +144,12 @@ public final class MessageCodec {
                 writeEnum(
                         m.status(),
                         writeHeader(41, m, out).writeBytes(m.eventId().toBytes()));
-            case Message.ErasureRequest m -> m.eventId().write(writeHeader(60, m, out));
+            case Message.ErasureRequest m -> {
+                m.eventId().write(writeHeader(60, m, out));
+                if (m.effectiveMillis() != null) {
+                    out.writeVarint(m.effectiveMillis()).writeSizedBytes(m.encodedEvent());
+                }
+            }
             case Message.ErasureReceipt m -> {
                 ErasureProof proof = m.proof();
                 writeHeader(61, m, out)
@@ -232,7 +237,14 @@ public final class MessageCodec {
                 new Message.InviteReceipt(
                         RoomId.read(in), EventId.read(in), readEnum(Message.InviteStatus.values(), in));
             case 59 -> new Message.InviteRedaction(readInvite(in));
-            case 60 -> new Message.ErasureRequest(RoomId.read(in), EventId.read(in));
+            case 60 ->
+                new Message.ErasureRequest(
+                        RoomId.read(in),
+                        EventId.read(in),
+                        in.getRemaining() > 0 ? in.readVarlong() : null,
+                        in.getRemaining() > 0
+                                ? in.readSizedBytes(MAX_ENCODED_EVENT_BYTES, "event length")
+                                : new byte[0]);
             case 61 ->
                 new Message.ErasureReceipt(
                         RoomId.read(in),

@@ -25,6 +25,7 @@ import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.erasure.Eraser;
 import org.junit.jupiter.api.Test;
 
 /** Records that an authenticated but hostile writer can produce. */
@@ -115,9 +116,11 @@ class BundleImportTest implements TimeSource {
                 new MemoryStore(),
                 this,
                 new Random(1));
-        node.startEraser(_ -> {
-            throw new AssertionError("the room has no redaction");
-        });
+        node.startEraser(
+                _ -> {
+                    throw new AssertionError("the room has no redaction");
+                },
+                Eraser.DEFAULT_QUARANTINE);
         return node;
     }
 

@@ -20,6 +20,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.relay.TlsSession;
 
 /** One run of a server, from a start to a crash: the production {@link Node}, and the driver of its effects. */
@@ -45,6 +46,7 @@ public final class ServerProcess implements TimeSource {
     private final long startMillis;
     private final Node node;
     private final ViewRegistry views;
+    final Eraser eraser;
     private final List<RoomId> initialRoomIds;
     private final Long2ObjectOpenHashMap<SimulatedConnection> connectionsById = new Long2ObjectOpenHashMap<>();
     private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
@@ -72,7 +74,7 @@ public final class ServerProcess implements TimeSource {
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         node.setWorkerCount(server::getWorkerCount);
         views = new ViewRegistry(disk, node.getRooms());
-        node.startEraser(views::getView);
+        eraser = node.startEraser(views::getView, simulation.getErasureQuarantine());
         initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
         protocol = node;
         node.getRooms().addAppendListener(_ -> cpu.chargeAppend());

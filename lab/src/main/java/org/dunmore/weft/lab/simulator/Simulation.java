@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -50,6 +51,9 @@ public final class Simulation {
     private final List<SimulatedServer> servers = new ArrayList<>();
     private final List<FrameListener> frameListeners = new ArrayList<>();
 
+    /** Short enough to end within a random run, and within many of its splits. */
+    private Duration erasureQuarantine = Duration.ofSeconds(5);
+
     private @Nullable Consumer<String> traceOutput;
     private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_1"));
 
@@ -74,6 +78,16 @@ public final class Simulation {
     /** Sets the version of the rooms that users create later. */
     public Simulation setRoomVersion(RoomVersion version) {
         roomVersion = version;
+        return this;
+    }
+
+    Duration getErasureQuarantine() {
+        return erasureQuarantine;
+    }
+
+    /** Sets the erasure quarantine of the servers that start later. */
+    public Simulation setErasureQuarantine(Duration quarantine) {
+        erasureQuarantine = quarantine;
         return this;
     }
 

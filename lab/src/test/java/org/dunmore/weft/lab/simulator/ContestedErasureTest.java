@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,7 @@ class ContestedErasureTest {
     private static final int AUTHOR = 3;
     private static final int SERVER_COUNT = 4;
     private static final int SETTLE_MILLIS = 10_000;
+    private static final Duration LONG_QUARANTINE = Duration.ofMinutes(10);
 
     private Fixture fixture;
     private EventId target;
@@ -127,15 +129,27 @@ class ContestedErasureTest {
     }
 
     @Test
-    @ExpectedToFail("the origin confirms before any server that it reaches knows of the demotion")
     void demotionInAThirdPartitionPreventsErasure() {
-        createRoom(1);
+        assertDemotionPreventsErasure(LONG_QUARANTINE.minusMinutes(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the quarantine ends before any server that the origin reaches knows of the demotion",
+            withExceptions = AssertionError.class)
+    void demotionAfterASplitLongerThanTheQuarantinePreventsErasure() {
+        assertDemotionPreventsErasure(LONG_QUARANTINE.plusMinutes(1));
+    }
+
+    private void assertDemotionPreventsErasure(Duration splitDuration) {
+        createRoom(new Simulation(1, SERVER_COUNT).setErasureQuarantine(LONG_QUARANTINE));
         fixture.splitNetwork(CREATOR);
         awaitResult(setLevels(CREATOR, 0, 0));
         awaitResult(redactEvent(MODERATOR, target));
-        fixture.simulation().runFor(SETTLE_MILLIS);
+        fixture.simulation().runFor(splitDuration.toMillis());
 
         healNetwork();
+        fixture.simulation().runFor(LONG_QUARANTINE.toMillis());
 
         assertTargetIsKept(true);
     }
@@ -193,27 +207,25 @@ class ContestedErasureTest {
     private List<Message.ErasureReceipt> requestProof() {
         ServerProcess origin = fixture.getServer(AUTHOR).getProcess();
         List<Message.ErasureReceipt> receipts = new ArrayList<>();
-        origin.runTask(() -> receipts.add(origin.getNode()
-                .startEraser(origin::getView)
-                .answerRequest(
-                        fixture.getServer(CREATOR).getName(),
-                        new Message.ErasureRequest(fixture.roomId(), target),
-                        _ -> true)));
+        origin.runTask(() -> receipts.add(origin.eraser.answerRequest(
+                fixture.getServer(CREATOR).getName(),
+                new Message.ErasureRequest(fixture.roomId(), target, Long.MAX_VALUE, new byte[0]),
+                _ -> true)));
         return receipts;
     }
 
     @Test
     void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan() {
         createRoom(1);
-        List.of(CREATOR, ADMINISTRATOR, AUTHOR)
+        List.of(MODERATOR, ADMINISTRATOR, AUTHOR)
                 .forEach(index -> fixture.getServer(index).kill());
-        awaitResult(redactEvent(MODERATOR, target));
-        fixture.setMembership(MODERATOR, AUTHOR, "ban");
+        awaitResult(redactEvent(CREATOR, target));
+        fixture.setMembership(CREATOR, AUTHOR, "ban");
         fixture.getServer(AUTHOR).replaceKey();
         fixture.getServer(AUTHOR).start();
 
         awaitErasure(AUTHOR);
-        awaitErasure(MODERATOR);
+        awaitErasure(CREATOR);
     }
 
     @ParameterizedTest
@@ -273,7 +285,11 @@ class ContestedErasureTest {
     }
 
     private void createRoom(int seed) {
-        fixture = Fixture.createFixture(new Simulation(seed, SERVER_COUNT), SERVER_COUNT);
+        createRoom(new Simulation(seed, SERVER_COUNT));
+    }
+
+    private void createRoom(Simulation simulation) {
+        fixture = Fixture.createFixture(simulation, SERVER_COUNT);
         awaitResult(setLevels(CREATOR, 50, 0));
         target = fixture.sendMessage(AUTHOR);
         fixture.awaitConvergence(IntStream.range(0, SERVER_COUNT).toArray());

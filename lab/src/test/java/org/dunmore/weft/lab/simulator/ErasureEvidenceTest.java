@@ -2,29 +2,28 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.reconcile.IncompleteTransfers;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An origin's wait for evidence ends when the origin or the redaction's source has left the room. */
+/** An erasure needs no evidence from the server that delivered the redaction, which may have left or be lost. */
 class ErasureEvidenceTest {
     private static final int CREATOR = 0;
     private static final int MODERATOR = 1;
     private static final int ORIGIN = 2;
     private static final int RELAY = 3;
+    private static final int QUARANTINE_MILLIS = 600_000;
     private static final int SETTLE_MILLIS = 2 * (int) Simulation.CONVERGENCE_MILLIS;
 
-    private final Fixture fixture = Fixture.createFixture(4);
+    private final Fixture fixture =
+            Fixture.createFixture(new Simulation(1, 4).setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS)), 4);
     private final Simulation simulation = fixture.simulation();
     private EventId target;
 
@@ -55,42 +54,36 @@ class ErasureEvidenceTest {
         assertThat(isErased(ORIGIN)).isTrue();
     }
 
-    /** The requester's backoff doubles from 2 s, so it asks 62, 126 and 254 s after its first request. */
     @Test
-    void departedOriginSignsTheFirstRequestAfterItsRecovery() {
+    void restoredDepartedOriginSignsWhileAnotherServerIsUnreachable() {
         fixture.awaitEvent(CREATOR, fixture.setMembership(ORIGIN, ORIGIN, "leave"));
         SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
         fixture.splitNetwork(RELAY);
         fixture.restartServer(ORIGIN, server -> server.restoreBackup(snapshot));
         redactTarget(CREATOR);
-        simulation.runFor(70_000);
+        simulation.runFor(QUARANTINE_MILLIS - 1000);
         assertThat(isErased(ORIGIN)).isFalse();
 
-        fixture.getNetwork().healNetwork();
         simulation.runFor(70_000);
 
         assertThat(List.of(CREATOR, ORIGIN)).allMatch(this::isErased);
     }
 
-    @Test
-    void bannedOriginAsksTheRelay() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void bannedOriginSignsOnceATopLevelServerReturns(boolean isRelayLost) {
+        fixture.getServer(CREATOR).kill();
         deliverBanByRelay();
-
-        healNetwork();
-
-        assertThat(List.of(MODERATOR, ORIGIN, RELAY)).allMatch(this::isErased);
-    }
-
-    @Test
-    void bannedOriginAcceptsTheModeratorsRequestOnceTheRelayIsLost() {
-        deliverBanByRelay();
-        fixture.getServer(RELAY).kill();
+        if (isRelayLost) {
+            fixture.getServer(RELAY).kill();
+        }
         healNetwork();
         assertThat(isErased(ORIGIN)).isFalse();
 
-        simulation.runFor(IncompleteTransfers.TIMEOUT.plusMinutes(15).toMillis());
+        fixture.getServer(CREATOR).start();
+        awaitQuarantine();
 
-        assertThat(List.of(MODERATOR, ORIGIN)).allMatch(this::isErased);
+        assertThat(List.of(CREATOR, MODERATOR, ORIGIN)).allMatch(this::isErased);
     }
 
     @ParameterizedTest
@@ -108,24 +101,7 @@ class ErasureEvidenceTest {
         fixture.awaitEvent(ORIGIN, fixture.setMembership(MODERATOR, MODERATOR, "leave"));
         fixture.getServer(MODERATOR).kill();
 
-        simulation.runFor(SETTLE_MILLIS);
-
-        assertThat(isErased(ORIGIN)).isTrue();
-    }
-
-    @Test
-    void localBanOfASourceThatWasKickedEndsTheWait() {
-        fixture.awaitEvent(
-                ORIGIN,
-                simulation.awaitResult(fixture.getUser(CREATOR)
-                        .setPowerLevels(
-                                fixture.roomId(),
-                                Map.of(fixture.getUser(MODERATOR), 50, fixture.getUser(ORIGIN), 60))));
-        removeLostSource();
-        assertThat(isErased(ORIGIN)).isFalse();
-
-        fixture.setMembership(ORIGIN, MODERATOR, "ban");
-        simulation.runFor(SETTLE_MILLIS);
+        awaitQuarantine();
 
         assertThat(isErased(ORIGIN)).isTrue();
     }
@@ -157,6 +133,7 @@ class ErasureEvidenceTest {
         }
         BundleTransport.importBundle(fixture, ORIGIN, lateBundle);
         simulation.runFor(SETTLE_MILLIS);
+        healNetwork();
 
         assertThat(fixture.hasEvent(ORIGIN, kick)).isTrue();
         assertThat(isErased(ORIGIN)).isFalse();
@@ -174,7 +151,7 @@ class ErasureEvidenceTest {
         redactTarget(MODERATOR);
 
         importBundle(MODERATOR, ORIGIN);
-        simulation.runFor(SETTLE_MILLIS);
+        awaitQuarantine();
 
         assertThat(isErased(ORIGIN)).isTrue();
     }
@@ -191,13 +168,12 @@ class ErasureEvidenceTest {
         assertThat(isErased(ORIGIN)).isFalse();
 
         importBundle(MODERATOR, ORIGIN);
-        simulation.runFor(SETTLE_MILLIS);
+        awaitQuarantine();
 
         assertThat(isErased(ORIGIN)).isTrue();
     }
 
     @Test
-    @ExpectedToFail("the lost source may hold a demotion, and events that cancel its removal")
     void removalOfALostSourceByAnotherServerEndsTheWait() {
         removeLostSource();
 
@@ -205,32 +181,20 @@ class ErasureEvidenceTest {
     }
 
     @Test
-    void newRedactionEndsTheWaitForARemovedSource() {
-        removeLostSource();
-
-        redactTarget(CREATOR);
-        simulation.runFor(SETTLE_MILLIS);
-
-        assertThat(isErased(ORIGIN)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail("a bundle carries no query to the redaction's source")
-    void bannedOriginAsksTheRelayByBundles() {
+    void bannedOriginSignsByBundles() {
         deliverBanByRelay();
+        awaitQuarantine();
 
-        for (int index : List.of(RELAY, MODERATOR, RELAY, MODERATOR)) {
+        for (int index : List.of(CREATOR, CREATOR)) {
             BundleTransport.exchangeBundles(fixture, ORIGIN, index);
             simulation.runFor(10_000);
         }
 
-        assertThat(isErased(ORIGIN)).isTrue();
+        assertThat(List.of(CREATOR, MODERATOR, ORIGIN, RELAY)).allMatch(this::isErased);
     }
 
     /** The bundle has the heads of a member, and ends before their last pack. */
     @Test
-    @ExpectedToFail(
-            "the missing heads may be a demotion that the requester lacks, and a removed server may not read them")
     void truncatedBundleBlocksNoErasureAfterARemoval() {
         fixture.splitNetwork(ORIGIN);
         fixture.splitNetwork(CREATOR);
@@ -253,7 +217,6 @@ class ErasureEvidenceTest {
 
     /** The relay knows that its bundle was truncated, and the missing part has the demotion. */
     @Test
-    @ExpectedToFail("a relay's heads do not state that its own transfer is incomplete")
     void headsOfARelayWithAnIncompleteTransferAreNoEvidence() {
         IntStream.of(MODERATOR, ORIGIN, RELAY).forEach(fixture::splitNetwork);
         setModeratorLevels(0);
@@ -267,6 +230,7 @@ class ErasureEvidenceTest {
         fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(RELAY));
         fixture.awaitEvent(ORIGIN, redaction);
         simulation.runFor(SETTLE_MILLIS);
+        healNetwork();
 
         assertThat(isErased(ORIGIN)).isFalse();
     }
@@ -277,7 +241,6 @@ class ErasureEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail("a restart discards the redactions that the bundle's heads cover")
     void truncatedBundleIsEvidenceOnceAnotherServerCompletesItAfterARestart() {
         assertCompletedBundleIsEvidence(true);
     }
@@ -298,7 +261,7 @@ class ErasureEvidenceTest {
         }
 
         importBundle(RELAY, ORIGIN);
-        simulation.runFor(SETTLE_MILLIS);
+        awaitQuarantine();
 
         assertThat(isErased(ORIGIN)).isTrue();
     }
@@ -325,7 +288,6 @@ class ErasureEvidenceTest {
     }
 
     private void deliverBanByRelay() {
-        fixture.getServer(CREATOR).kill();
         fixture.splitNetwork(ORIGIN);
         simulation.runFor(SETTLE_MILLIS);
         redactTarget(MODERATOR);
@@ -339,19 +301,19 @@ class ErasureEvidenceTest {
     }
 
     private EventId redactTarget(int index) {
-        SimulatedUser user = fixture.getUser(index);
-        return simulation.awaitResult(user.sendEvents(
-                fixture.roomId(),
-                List.of(user.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}"))));
+        return fixture.redactEvent(index, target);
     }
 
     private void healNetwork() {
         fixture.getNetwork().healNetwork();
-        simulation.runFor(SETTLE_MILLIS);
+        awaitQuarantine();
+    }
+
+    private void awaitQuarantine() {
+        simulation.runFor(QUARANTINE_MILLIS + SETTLE_MILLIS);
     }
 
     private boolean isErased(int index) {
-        Room room = fixture.getRoom(index);
-        return room.getEvent(room.findPosition(target)).getErasure() != null;
+        return fixture.isErased(index, target);
     }
 }

@@ -84,6 +84,17 @@ record Fixture(Simulation simulation, RoomId roomId) {
         return simulation.awaitResult(getUser(senderIndex).setMembership(roomId, getUser(targetIndex), membership));
     }
 
+    EventId redactEvent(int senderIndex, EventId target) {
+        SimulatedUser sender = getUser(senderIndex);
+        return simulation.awaitResult(sender.sendEvents(
+                roomId, List.of(sender.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}"))));
+    }
+
+    boolean isErased(int serverIndex, EventId target) {
+        Room room = getRoom(serverIndex);
+        return room.getEvent(room.findPosition(target)).getErasure() != null;
+    }
+
     EventId setJoinRule(String joinRule) {
         return simulation.awaitResult(getUser(0)
                 .sendEvents(

@@ -149,7 +149,6 @@ class FormerMemberErasureTest {
     }
 
     @Test
-    @ExpectedToFail("a banned server may read only the ban's past, and signs no proof for an event that it lacks")
     void restoredOriginSignsForALostEventThatIsConcurrentWithItsBan() {
         SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
         fixture.splitNetwork(CREATOR);

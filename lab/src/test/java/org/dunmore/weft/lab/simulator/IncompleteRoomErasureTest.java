@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,15 +18,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An origin confirms no moderator's redaction while it knows that the room lacks events, and does once they have arrived. */
+/** A demotion prevents an erasure if it arrives within the quarantine, however the transfers are interrupted. */
 class IncompleteRoomErasureTest {
     private static final int CREATOR = 0;
     private static final int MODERATOR = 1;
     private static final int ORIGIN = 2;
     private static final int BACKLOG_COUNT = 20_000;
+    private static final int QUARANTINE_MILLIS = 600_000;
     private static final int OUTAGE_MILLIS = 120_000;
 
-    private final Simulation simulation = new Simulation(1, 3);
+    private final Simulation simulation =
+            new Simulation(1, 3).setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
     private final Fixture fixture = Fixture.createFixture(simulation, 3);
     private final EventId target = createTarget();
 
@@ -65,7 +68,7 @@ class IncompleteRoomErasureTest {
         assertThat(isErased(ORIGIN)).isFalse();
 
         BundleTransport.importBundle(fixture, ORIGIN, chunks);
-        simulation.runFor(5000);
+        simulation.runFor(QUARANTINE_MILLIS);
 
         assertThat(isErased(ORIGIN)).isEqualTo(!isDemoted);
         assertOutcomeAfterHeal(isDemoted);
@@ -74,7 +77,7 @@ class IncompleteRoomErasureTest {
     /** The late bundle lacks only the last event of the stream's backlog. */
     @ParameterizedTest
     @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-    void onlyABundleWithTheWholeBacklogEndsAPartialStream(boolean isDemoted, boolean isRestarted) {
+    void lateBundleAfterAPartialStreamEndsNoQuarantine(boolean isDemoted, boolean isRestarted) {
         fixture.splitNetwork(ORIGIN);
         fixture.splitNetwork(MODERATOR);
         simulation.runFor(30_000);
@@ -99,14 +102,13 @@ class IncompleteRoomErasureTest {
         assertThat(isErased(ORIGIN)).isFalse();
 
         BundleTransport.importBundle(fixture, ORIGIN, BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false));
-        simulation.runFor(5000);
+        simulation.runFor(QUARANTINE_MILLIS);
         assertThat(isErased(ORIGIN)).isEqualTo(!isDemoted);
         assertOutcomeAfterHeal(isDemoted);
     }
 
     /** The link fails before the origin has the source's heads, and the bundle predates the source's demotion. */
     @Test
-    @ExpectedToFail("the origin receives the same bytes as in bundleRoundTripErasesForARedactionFromALivePack")
     void lateBundleIsNoEvidenceForARedactionFromALivePack() {
         deliverRedactionBeforeCut();
         EventId demotion = setModeratorLevel(CREATOR, 0);
@@ -130,7 +132,7 @@ class IncompleteRoomErasureTest {
         assertThat(isErased(ORIGIN)).as("erased before the bundle").isFalse();
 
         BundleTransport.importBundle(fixture, ORIGIN, BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false));
-        simulation.runFor(OUTAGE_MILLIS);
+        simulation.runFor(QUARANTINE_MILLIS);
         BundleTransport.importBundle(
                 fixture, MODERATOR, BundleTransport.exportBundle(fixture, ORIGIN, MODERATOR, false));
         simulation.runFor(5000);
@@ -149,20 +151,19 @@ class IncompleteRoomErasureTest {
     }
 
     @Test
-    void removalOfTheSourceEndsTheWait() {
+    void truncatedBundleOfALostSourceBlocksNoErasure() {
         importTruncatedBundle(createBacklog(false, 0));
         simulation.runFor(OUTAGE_MILLIS);
         assertThat(isErased(ORIGIN)).isFalse();
 
-        fixture.setMembership(ORIGIN, MODERATOR, "ban");
-        simulation.runFor(5000);
+        simulation.runFor(QUARANTINE_MILLIS);
 
         assertThat(isErased(ORIGIN)).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restoredOriginAwaitsEachServer(boolean isDemoted) {
+    void restoredOriginReceivesItsLostDemotionWithinTheQuarantine(boolean isDemoted) {
         SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
         fixture.splitNetwork(MODERATOR);
         fixture.awaitEvent(CREATOR, isDemoted ? setModeratorLevel(ORIGIN, 0) : fixture.sendMessage(ORIGIN));
@@ -270,7 +271,7 @@ class IncompleteRoomErasureTest {
         SimulatedServer.Snapshot snapshot = fixture.getServer(ORIGIN).takeSnapshot();
         fixture.awaitEvent(CREATOR, fixture.setMembership(ORIGIN, ORIGIN, "leave"));
         redactTarget(CREATOR);
-        simulation.runFor(20_000);
+        simulation.runFor(QUARANTINE_MILLIS + 20_000);
         assertThat(isErased(ORIGIN)).isTrue();
         fixture.splitNetwork(ORIGIN);
         fixture.restartServer(ORIGIN, server -> server.restoreBackup(snapshot));
@@ -310,7 +311,7 @@ class IncompleteRoomErasureTest {
 
     private void assertOutcomeAfterHeal(boolean isDemoted) {
         fixture.getNetwork().healNetwork();
-        simulation.runFor(3 * Simulation.CONVERGENCE_MILLIS);
+        simulation.runFor(QUARANTINE_MILLIS + 3 * Simulation.CONVERGENCE_MILLIS);
         fixture.awaitConvergence(CREATOR, MODERATOR, ORIGIN);
         assertThat(IntStream.of(CREATOR, MODERATOR, ORIGIN)).allMatch(index -> isErased(index) != isDemoted);
     }

@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -27,6 +28,9 @@ class InterruptedErasureTest {
     private static final int SERVER_COUNT = 4;
     private static final int BACKLOG_COUNT = 6000;
     private static final int CONTACT_COUNT = 8;
+
+    /** Exceeds the longest possible time of all contacts. */
+    private static final int QUARANTINE_MILLIS = 1_200_000;
 
     /** What happens to the memberships and the origin's disk before the first contact. */
     enum Scenario {
@@ -57,7 +61,8 @@ class InterruptedErasureTest {
     @ParameterizedTest
     @MethodSource("listRuns")
     void originErasesOnlyWithoutDemotion(Scenario scenario, int seed) {
-        Simulation simulation = new Simulation(seed, SERVER_COUNT);
+        Simulation simulation =
+                new Simulation(seed, SERVER_COUNT).setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
         random = new Random(
                 simulation.getRandom().nextLong() + List.of(Scenario.values()).indexOf(scenario));
         fixture = Fixture.createFixture(simulation, scenario == Scenario.NEW_COURIER ? COURIER : SERVER_COUNT);
@@ -87,14 +92,12 @@ class InterruptedErasureTest {
                 fixture.restartServer(ORIGIN, _ -> {});
             }
             simulation.runFor(random.nextInt(1000, 40_000));
-            assertThat(isDemoted && isErased(ORIGIN))
-                    .as("erased after contact %d", contact)
-                    .isFalse();
+            assertThat(isErased(ORIGIN)).as("erased after contact %d", contact).isFalse();
         }
 
         fixture.getNetwork().addLink(simulation.selectServers(ORIGIN), listOtherServers(), 100_000_000, 10, 0);
         fixture.getNetwork().healNetwork();
-        simulation.runFor(4 * Simulation.CONVERGENCE_MILLIS);
+        simulation.runFor(QUARANTINE_MILLIS + 4 * Simulation.CONVERGENCE_MILLIS);
         assertThat(IntStream.of(CREATOR, MODERATOR, ORIGIN)).allMatch(index -> isErased(index) != isDemoted);
     }
 

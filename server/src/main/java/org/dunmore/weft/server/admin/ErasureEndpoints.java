@@ -46,7 +46,7 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
         }
     }
 
-    /** Erases a redacted event on this server, without its origin's proof. */
+    /** Erases a redacted event without waiting for its origin or its quarantine. */
     Response eraseEvent(Request request) {
         Room room = rooms.findRoom(request);
         EventId eventId = request.parsePathParameter("eventId", EventId::parse);
@@ -54,17 +54,13 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
         if (position < 0) {
             throw MatrixException.createNotFoundError("room " + room.getId() + " has no event " + eventId);
         }
-        if (room.getEvent(position).getErasure() == null) {
-            if (!isRedactedWithContent(room, room.getEvent(position))) {
-                throw MatrixException.createInvalidParameterError("event " + eventId
-                        + " is not redacted, or is the create event; only a redacted event can be erased");
-            }
-            room.eraseContent(position, null);
+        StoredEvent target = room.getEvent(position);
+        if (target.getErasure() == null && !isRedactedWithContent(room, target)) {
+            throw MatrixException.createInvalidParameterError("event " + eventId
+                    + " is not redacted, or is the create event; only a redacted event can be erased");
         }
+        context.eraser().eraseForOperator(room, target);
         StoredEvent erased = room.getEvent(position);
-        if (erased.getErasureProof() == null) {
-            context.server().rooms().getErasureCodes().recordErasure(room.getId(), erased);
-        }
         return Response.fromJson(Json.MAPPER
                 .createObjectNode()
                 .put("code", erased.getErasureProof() == null ? ErasureCodes.createCode(erased) : null));

@@ -36,7 +36,7 @@ final class EraseCommand implements Runnable {
     @Parameters(
             index = "1..*",
             paramLabel = "EVENT_ID",
-            description = "Redacted events to erase on this server although their origin has not confirmed that.")
+            description = "Redacted events to erase now: this server's own everywhere, and others only on this server.")
     List<String> eventIds = new ArrayList<>();
 
     @Option(
@@ -73,6 +73,10 @@ final class EraseCommand implements Runnable {
                     event.path("sender").asString(),
                     event.path("room_id").asString(),
                     event.path("event_id").asString());
+        }
+        if (!result.path("unconfirmed").isEmpty()) {
+            output.println("A server confirms a moderator's redaction after its federation.erasure_quarantine_hours."
+                    + " To erase an event everywhere now, run on its sender's server: weft erase 'ROOM_ID' 'EVENT_ID'");
         }
     }
 

@@ -6,10 +6,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +64,12 @@ public record ServerConfig(
             String site,
             boolean metered,
             double uplinkMegabits,
-            double downlinkMegabits) {
+            double downlinkMegabits,
+            Duration erasureQuarantine) {
         public static final double MIN_MEGABITS = 0.008;
         public static final double MAX_MEGABITS = 10_000;
         public static final String DEFAULT_LISTEN = "0.0.0.0:8448";
+        private static final int MAX_QUARANTINE_HOURS = 8760;
 
         private static Federation read(TomlTable table) {
             List<String> addresses = table.getAddresses("addresses");
@@ -83,7 +87,14 @@ public record ServerConfig(
                     site,
                     table.getBoolean("metered", false),
                     readRate(table, "uplink_mbit_s"),
-                    readRate(table, "downlink_mbit_s"));
+                    readRate(table, "downlink_mbit_s"),
+                    readQuarantine(table));
+        }
+
+        private static Duration readQuarantine(TomlTable table) {
+            double hours = table.getNumber(
+                    "erasure_quarantine_hours", 0, MAX_QUARANTINE_HOURS, (double) Eraser.DEFAULT_QUARANTINE.toHours());
+            return Duration.ofMillis(Math.round(hours * Duration.ofHours(1).toMillis()));
         }
 
         private static double readRate(TomlTable table, String key) {

@@ -50,6 +50,8 @@ class BundleCommandTest extends FederationFixture {
     @ValueSource(booleans = {false, true})
     void oneRoundTripErasesWhatAModeratorRedacted(boolean originIsBanned) throws Exception {
         JsonClient bob = addSouth();
+        setErasureQuarantine("north", 0);
+        setErasureQuarantine("south", 0);
         String secret = bob.sendRequest(
                         "PUT",
                         "/rooms/" + roomId + "/send/m.room.message/1",

@@ -45,6 +45,7 @@ class EraseCommandTest extends FederationFixture {
                         Map.of("membership", "join", "displayname", "patient-name!"))));
         TrainingRun.sendMessages(alice, roomId, 300);
         JsonClient bob = addSouth();
+        setErasureQuarantine("south", 0.0005);
         targets.add(sendMessage(bob, "patient-moderated!"));
         awaitEqualRooms();
         runOn("south", "erase");
@@ -66,6 +67,25 @@ class EraseCommandTest extends FederationFixture {
             assertThat(searchDirectory(server + "/data")).isEmpty();
             waitUntil(() -> getSummary(server).equals(getSummary("west")));
         }
+    }
+
+    @Test
+    void theOriginsOperatorEndsTheQuarantineOnAllServers() throws Exception {
+        JsonClient bob = addSouth();
+        String target = sendMessage(bob, "patient-quarantined!");
+        awaitEqualRooms();
+        redactEvent(target);
+        awaitEqualRooms();
+        assertThat(bob.get("/rooms/" + roomId + "/event/" + target).path("content"))
+                .isEmpty();
+        assertThat(runOn("south", "erase")).contains("Still stored", target, "erasure_quarantine_hours");
+
+        assertThat(runOn("south", "erase", roomId, target)).doesNotContain("Still stored", "--accept");
+
+        assertThat(searchDirectory("south/data")).isEmpty();
+        waitUntil(() -> searchExport("north").isEmpty());
+        joinFromNewServer("west");
+        assertThat(searchDirectory("west/data")).isEmpty();
     }
 
     @Test
@@ -199,6 +219,7 @@ class EraseCommandTest extends FederationFixture {
     @Test
     void aTextThatIsConfirmedDuringThePurgeIsPurgedOrListed() throws Exception {
         JsonClient bob = addSouth();
+        setErasureQuarantine("south", 0);
         String target = sendMessage(bob, "patient-late!");
         awaitEqualRooms();
         redactEvent(target);

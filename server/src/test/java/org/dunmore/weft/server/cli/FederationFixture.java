@@ -3,6 +3,7 @@ package org.dunmore.weft.server.cli;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +41,15 @@ abstract class FederationFixture {
         return LocalFederation.runCommand(
                 Stream.concat(Stream.of(arguments), Stream.of("--config", federation.getConfigFile(serverName)))
                         .toArray());
+    }
+
+    /** Restarts the running server {@code serverName} with another erasure quarantine. */
+    void setErasureQuarantine(String serverName, double hours) throws Exception {
+        federation.stopServer(serverName);
+        Path file = federation.getConfigFile(serverName);
+        Files.writeString(
+                file, Files.readString(file).replaceAll("(?m)^[# ]*(erasure_quarantine_hours = ).*", "$1" + hours));
+        federation.startServer(serverName);
     }
 
     JsonNode getSummary(String serverName) {
