@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation;
 
+import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -19,15 +20,14 @@ public interface Protocol {
     String PROOF_NOTICES_FEATURE = "proof-notices";
 
     /** The optional features that this version names to its peers. */
-    List<String> FEATURES = List.of(
+    List<String> FEATURES = RoomVersionFeatures.listFeatures(
             MediaMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
             Message.Pull.FEATURE,
-            PROOF_NOTICES_FEATURE,
-            Message.Hello.RANKED_ROOMS_FEATURE);
+            PROOF_NOTICES_FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */
     int MAX_FRAME_BYTES = 512 * 1024;

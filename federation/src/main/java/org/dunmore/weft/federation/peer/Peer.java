@@ -46,8 +46,8 @@ public final class Peer {
     final PathEstimator path = new PathEstimator();
     String reportedSiteName = "";
 
-    /** Whether the last {@code Hello} named features, but not that of ranked rooms. Every earlier release names one. */
-    boolean earlierRelease;
+    /** The room versions that the last {@code Hello} did not name. */
+    List<RoomVersion> missingRoomVersions = List.of();
 
     boolean releaseKnown;
 
@@ -269,7 +269,7 @@ public final class Peer {
 
     /** Returns whether the peer, by its last {@code Hello}, would refuse the root of {@code room} for its version. */
     public boolean lacksRoomVersion(Room room) {
-        return earlierRelease && room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_1;
+        return missingRoomVersions.contains(room.getStateGraph().getRoomVersion());
     }
 
     public PeerStatus getStatus(long now) {
@@ -281,7 +281,7 @@ public final class Peer {
                 path.getRoundTripMillis(),
                 failureCount > 0 ? failedSinceWallMillis : -1,
                 throttled ? evidence : "",
-                earlierRelease,
+                missingRoomVersions,
                 releaseKnown);
     }
 

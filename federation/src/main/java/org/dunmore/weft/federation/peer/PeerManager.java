@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -21,6 +22,7 @@ import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -270,8 +272,16 @@ public final class PeerManager {
         connection.features = Set.copyOf(hello.features());
         connection.getPeer().reportedSiteName = hello.siteName();
         connection.getPeer().releaseKnown = true;
-        connection.getPeer().earlierRelease =
-                !hello.features().isEmpty() && !connection.hasFeature(Hello.RANKED_ROOMS_FEATURE);
+        List<RoomVersion> missingVersions = RoomVersionFeatures.listMissingVersions(hello.features());
+        if (!missingVersions.isEmpty()
+                && connection.getPeer().missingRoomVersions.isEmpty()) {
+            LOG.warn(
+                    "{} runs an earlier release: it lacks {} of this server's room versions {}",
+                    connection.getPeer().getName(),
+                    missingVersions.stream().map(RoomVersion::getIdentifier).toList(),
+                    RoomVersion.listIdentifiers());
+        }
+        connection.getPeer().missingRoomVersions = missingVersions;
         return hello.features().size();
     }
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.List;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param roundTripMillis -1 if never measured
  * @param unreachableSinceMillis the wall-clock time of the first failed contact since the last success, or -1
  * @param throttleEvidence why the peer is throttled now; empty if it is not
- * @param earlierRelease whether the peer last named the features of a release without ranked rooms and contested redactions
+ * @param missingRoomVersions the room versions of this release that the peer's last {@code Hello} did not name
  * @param releaseKnown whether the peer has named its features since this server's start
  */
 public record PeerStatus(
@@ -19,5 +21,10 @@ public record PeerStatus(
         int roundTripMillis,
         long unreachableSinceMillis,
         String throttleEvidence,
-        boolean earlierRelease,
-        boolean releaseKnown) {}
+        List<RoomVersion> missingRoomVersions,
+        boolean releaseKnown) {
+    /** Returns whether the peer runs a release without ranked rooms and contested redactions. */
+    public boolean earlierRelease() {
+        return missingRoomVersions.contains(RoomVersion.WEFT_1);
+    }
+}

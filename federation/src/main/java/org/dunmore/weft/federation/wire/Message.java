@@ -25,9 +25,6 @@ public sealed interface Message {
      */
     record Hello(List<String> features, String siteName) implements Message {
         public static final int MAX_FEATURES = 256;
-
-        /** The sender accepts rooms of version {@code org.dunmore.weft.1}. */
-        public static final String RANKED_ROOMS_FEATURE = "ranked-rooms";
     }
 
     /** A message of a later version, which is skipped. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.Protocol;
@@ -117,7 +118,10 @@ public record ServerStatus(
                 descriptor == null ? List.of() : descriptor.addresses(),
                 descriptor == null ? "" : descriptor.site(),
                 descriptor != null && descriptor.metered(),
-                peer.earlierRelease());
+                peer.earlierRelease(),
+                peer.missingRoomVersions().stream()
+                        .map(RoomVersion::getIdentifier)
+                        .toList());
     }
 
     private static RoomRow describeRoom(Room room, Node node) {
@@ -153,7 +157,8 @@ public record ServerStatus(
             List<String> addresses,
             String site,
             boolean metered,
-            boolean earlierRelease) {}
+            boolean earlierRelease,
+            List<String> missingRoomVersions) {}
 
     /** A room's replication. */
     public record RoomRow(

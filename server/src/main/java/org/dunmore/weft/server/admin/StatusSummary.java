@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RecoveryRow;
@@ -25,6 +26,7 @@ final class StatusSummary {
         addLagLine();
         addRecoveryLine();
         addWireFormatLine();
+        addRoomVersionLines();
         if (!status.storageAvailable()) {
             addLine("bad", "The disk is full, so messages are refused.");
         }
@@ -79,10 +81,13 @@ final class StatusSummary {
     }
 
     private String listUnreachableNames() {
-        List<String> names = status.peers().stream()
+        return formatNames(status.peers().stream()
                 .filter(peer -> peer.unreachableSince() != null)
                 .map(PeerRow::name)
-                .toList();
+                .toList());
+    }
+
+    private static String formatNames(List<String> names) {
         int omittedCount = names.size() - MAX_LISTED_SERVERS;
         return omittedCount > 0
                 ? String.join(", ", names.subList(0, MAX_LISTED_SERVERS)) + " and " + omittedCount + " more"
@@ -159,6 +164,21 @@ final class StatusSummary {
                             .map(entry -> entry.getKey() + " (" + entry.getValue() + ")")
                             .collect(Collectors.joining(", ")));
         }
+    }
+
+    private void addRoomVersionLines() {
+        status.peers().stream()
+                .filter(peer -> !peer.missingRoomVersions().isEmpty())
+                .collect(Collectors.groupingBy(
+                        peer -> String.join(", ", peer.missingRoomVersions()),
+                        TreeMap::new,
+                        Collectors.mapping(PeerRow::name, Collectors.toList())))
+                .forEach((versions, names) -> addLine(
+                        "warning",
+                        "{} cannot join rooms of version {} before an upgrade: {}.",
+                        Html.formatCount(names.size(), "outdated server"),
+                        versions,
+                        formatNames(names)));
     }
 
     private void addLine(String className, String template, Object... values) {

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.SystemTime;
@@ -216,6 +217,17 @@ final class DoctorCommand implements Callable<Integer> {
                     unreachable.size() + " unreachable, including "
                             + unreachable.stream().limit(MAX_LISTED_NAMES).toList());
         }
+        for (PeerRow peer : status.peers()) {
+            // A running server of data format 6 or earlier does not report this field.
+            List<String> missingVersions = Objects.requireNonNullElse(peer.missingRoomVersions(), List.of());
+            if (!missingVersions.isEmpty()) {
+                printFinding(
+                        Level.WARNING,
+                        "peers",
+                        peer.name() + " lacks " + missingVersions + " of this server's room versions "
+                                + RoomVersion.listIdentifiers() + ", so its users cannot join such rooms; upgrade it");
+            }
+        }
         status.peers().stream()
                 .filter(PeerRow::earlierRelease)
                 .forEach(
@@ -223,8 +235,8 @@ final class DoctorCommand implements Callable<Integer> {
                                 Level.WARNING,
                                 "peers",
                                 peer.name()
-                                        + " runs an earlier release, which cannot join rooms of version org.dunmore.weft.1,"
-                                        + " and can hide or erase messages for redactions that this server"
+                                        + " runs an earlier release, which"
+                                        + " can hide or erase messages for redactions that this server"
                                         + " regards as canceled; upgrade it before anyone runs \"weft erase\" with an event there"));
         // A running server of data format 3 does not report this field.
         Objects.requireNonNullElse(status.otherWireFormats(), Map.<String, String>of())

@@ -38,8 +38,8 @@ class CreateRoomTest {
             """)
     void selectsAVersionThatTheInviteesServersSupport(String expectedVersion, String body) {
         server.gateway.peerStatuses = List.of(
-                new PeerStatus("new.test", null, true, 1, -1, "", false, true),
-                new PeerStatus("old.test", null, false, 1, -1, "", true, true));
+                new PeerStatus("new.test", null, true, 1, -1, "", List.of(), true),
+                new PeerStatus("old.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
 
         assertThat(server.getStateContent(amal.createRoom(body), "m.room.create", ""))
                 .isEqualTo("{'room_version':'" + expectedVersion + "'}");

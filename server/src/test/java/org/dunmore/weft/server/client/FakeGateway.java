@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -21,6 +23,9 @@ import org.dunmore.weft.federation.recovery.RecoveryGate;
 
 /** Federation as the client API sees it, under a test's control. */
 final class FakeGateway implements RoomGateway {
+    static final List<RoomVersion> VERSIONS_AFTER_12 =
+            Stream.of(RoomVersion.values()).skip(1).toList();
+
     final Map<String, FakeGateway> reachablePeers = new HashMap<>();
     final Map<String, List<RemoteInvite>> invitesByUser = new HashMap<>();
     final Map<String, Long> unreachableSince = new HashMap<>();

@@ -19,7 +19,7 @@ class InviteeReleaseTest {
 
     @BeforeEach
     void addUnconnectedPeer() {
-        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, -1, -1, "", false, false));
+        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, -1, -1, "", List.of(), false));
     }
 
     @ParameterizedTest
@@ -50,7 +50,8 @@ class InviteeReleaseTest {
 
     @Test
     void upgradeIsDetectedBeforeTheChoiceOfAVersion() {
-        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, 1, -1, "", true, true));
+        server.gateway.peerStatuses =
+                List.of(new PeerStatus("b.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
         makePeerReachable(false);
 
         assertVersionOfNewRoom(true, "org.dunmore.weft.1");
@@ -67,8 +68,15 @@ class InviteeReleaseTest {
     private void makePeerReachable(boolean isEarlierRelease) {
         FakeGateway peer = new FakeGateway();
         peer.queryHandler = (_, _) -> {
-            server.gateway.peerStatuses =
-                    List.of(new PeerStatus("b.test", null, true, 1, -1, "", isEarlierRelease, true));
+            server.gateway.peerStatuses = List.of(new PeerStatus(
+                    "b.test",
+                    null,
+                    true,
+                    1,
+                    -1,
+                    "",
+                    isEarlierRelease ? FakeGateway.VERSIONS_AFTER_12 : List.of(),
+                    true));
             return new byte[0];
         };
         server.gateway.reachablePeers.put("b.test", peer);

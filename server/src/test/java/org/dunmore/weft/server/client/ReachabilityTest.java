@@ -38,7 +38,7 @@ class ReachabilityTest {
 
     private Map<String, Long> sampleOutages(int roundTripMillis, long unreachableSinceMillis) {
         server.gateway.peerStatuses = List.of(
-                new PeerStatus("b.test", null, false, roundTripMillis, unreachableSinceMillis, "", false, true));
+                new PeerStatus("b.test", null, false, roundTripMillis, unreachableSinceMillis, "", List.of(), true));
         return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
                         server.api.getReachability().sampleServers()))
                 .join()

@@ -1,6 +1,8 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +15,7 @@ import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
 
-/** Which room versions the servers of invitees support. A server of an earlier release supports only version 12. */
+/** Which room versions the servers of invitees support. */
 final class InviteeServers {
     private static final long PROBE_TIMEOUT_MILLIS = 2000;
     private static final int MAX_PROBES_PER_REQUEST = 32;
@@ -29,7 +31,8 @@ final class InviteeServers {
         // Any query serves, because a peer's Hello precedes its response.
         CompletableFuture<Void> probes = CompletableFuture.allOf(streamPeers(userIds)
                         .filter(peer -> peer.unreachableSinceMillis() < 0
-                                && (!peer.releaseKnown() || (peer.earlierRelease() && !peer.connected())))
+                                && (!peer.releaseKnown()
+                                        || (!peer.missingRoomVersions().isEmpty() && !peer.connected())))
                         .limit(MAX_PROBES_PER_REQUEST)
                         .map(peer -> context.gateway().sendQuery(peer.name(), new byte[0]))
                         .toArray(CompletableFuture[]::new))
@@ -44,24 +47,27 @@ final class InviteeServers {
         return result;
     }
 
-    /** A direct chat is of no use without its invitee, so it gets version 12 also if that user's release is unknown. */
+    /** Returns the newest version up to the default that every invitee's server supports. A direct chat is of no use without its invitee, so it gets version 12 also if that user's release is unknown. */
     RoomVersion selectDefaultVersion(List<String> invitees, boolean isDirect) {
-        boolean needsVersion12 = streamPeers(invitees)
-                .anyMatch(peer -> peer.earlierRelease() || (isDirect && invitees.size() == 1 && !peer.releaseKnown()));
-        return needsVersion12
-                ? RoomVersion.MATRIX_12
-                : context.config().client().defaultRoomVersion();
+        List<PeerStatus> peers = streamPeers(invitees).toList();
+        if (isDirect && invitees.size() == 1 && !peers.stream().allMatch(PeerStatus::releaseKnown)) {
+            return RoomVersion.MATRIX_12;
+        }
+        Set<RoomVersion> versions =
+                EnumSet.range(RoomVersion.MATRIX_12, context.config().client().defaultRoomVersion());
+        peers.forEach(peer -> versions.removeAll(peer.missingRoomVersions()));
+        return Collections.max(versions);
     }
 
     /** Refuses an invite of {@code userId} that the user could neither accept nor decline. */
     void requireVersionSupport(String userId, RoomVersion version) {
-        if (version != RoomVersion.MATRIX_12
-                && streamPeers(List.of(userId)).anyMatch(peer -> peer.earlierRelease() && peer.connected())) {
+        if (streamPeers(List.of(userId))
+                .anyMatch(peer -> peer.missingRoomVersions().contains(version) && peer.connected())) {
             throw new MatrixException(
                     400,
                     "M_UNSUPPORTED_ROOM_VERSION",
                     "the server of " + userId + " does not support the room version " + version.getIdentifier()
-                            + " until its upgrade; invite the user when you create a room, or use room_version 12");
+                            + " until its upgrade; invite the user when you create a room, or use an earlier room_version");
         }
     }
 
