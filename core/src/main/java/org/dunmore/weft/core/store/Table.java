@@ -127,6 +127,10 @@ public enum Table {
     ROOM_ARCHIVE(0xAB),
     HOSTED_LOGS(0xAC),
 
+    // Room upgrades, aliases and the client view of power levels: 0xC8-0xCF
+    UPGRADE_STEPS(0xC8, Kind.PRIMARY),
+    REMOTE_ALIASES(0xC9, Kind.PRIMARY),
+
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81),

@@ -53,7 +53,7 @@ public final class Contents {
     }
 
     /** Returns the event ID that is the value of {@code property} in the content, or null. */
-    static @Nullable EventId findEventId(EventBody body, String property) {
+    public static @Nullable EventId findEventId(EventBody body, String property) {
         try {
             return EventId.parse(parseContent(body).path(property).stringValue(""));
         } catch (MalformedDataException e) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -40,6 +41,7 @@ public final class ClientApi {
     private final Profiles profiles;
     private final TimelineApi timeline;
     private final Reachability reachability;
+private final RoomUpgrades upgrades;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
@@ -89,6 +91,8 @@ public final class ClientApi {
         timeline = new TimelineApi(
                 context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
         timeline.addRoutes(router);
+upgrades = new RoomUpgrades(new RoomUpgrades.Services(context, rooms, memberships, aliases, directory, accountData::copyRoomSettings), this::getView);
+upgrades.addRoutes(routes);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();
@@ -110,7 +114,9 @@ public final class ClientApi {
         return router;
     }
 
-    public Reachability getReachability() {
+    public RoomUpgrades getUpgrades() { return upgrades; }
+
+public Reachability getReachability() {
         return reachability;
     }
 

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +32,9 @@ final class FakeGateway implements RoomGateway {
     final Map<String, Long> unreachableSince = new HashMap<>();
     CompletableFuture<Void> sendReadiness = CompletableFuture.completedFuture(null);
     CompletableFuture<Void> joinOutcome = CompletableFuture.completedFuture(null);
-    /** The real gateway hides the invites to a room that has a joined local user. */
+    Function<RoomId, CompletableFuture<Void>> historyFetcher = _ -> joinOutcome;
+
+/** The real gateway hides the invites to a room that has a joined local user. */
     boolean hidesInvites;
 
     RecoveryGate recovery = new FinishedRecovery();
@@ -63,8 +66,7 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        lastCandidateServers = candidateServers;
-        return joinOutcome;
+        lastCandidateServers = candidateServers; return historyFetcher.apply(roomId);
     }
 
     @Override

@@ -93,7 +93,16 @@ public final class Aliases {
         aliasesByRoom.put(JsonFields.createObject().put("alias", alias), roomId.toString(), alias);
     }
 
-    /** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
+    /** Points this server's aliases of {@code roomId} to {@code successorId}. */
+void moveAliases(RoomId roomId, RoomId successorId) {
+for (ObjectNode row : aliasesByRoom.list(roomId.toString())) {
+String alias = row.get("alias").stringValue();
+aliasesByRoom.delete(roomId.toString(), alias);
+storeAlias(alias, successorId, getEntry(alias).get("creator").stringValue());
+}
+}
+
+/** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
     void validateCanonicalAlias(Room room, JsonFields content) {
         validateAddedAliases(
                 RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""),

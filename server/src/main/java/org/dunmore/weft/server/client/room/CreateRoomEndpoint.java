@@ -83,11 +83,7 @@ public final class CreateRoomEndpoint {
         events.forEach(event -> validateEvent(event, alias, federated, version));
         routes.admitBulkEvents(session, events.size() - ORDINARY_EVENT_COUNT);
 
-        // No peer can hold a chain of a new room, so there is no need for prepareSend.
-        Room room =
-                context.rooms().createRoom(session.userId(), events.getFirst().content());
-        context.gateway().getRecovery().recordAuthoredEvent(room, room.getEvent(0));
-        events.subList(1, events.size()).forEach(event -> memberships.appendInitialEvent(room, event));
+        Room room = storeRoom(context, memberships, events);
         if (alias != null) {
             aliases.storeAlias(alias, room.getId(), session.userId());
         }
@@ -100,6 +96,16 @@ public final class CreateRoomEndpoint {
         return Response.fromJson(
                 JsonFields.createObject().put("room_id", room.getId().toString()));
     }
+
+/** Creates a room from {@code events}, which {@link RoomPlan#requireAuthorized} has accepted. */
+static Room storeRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
+// No peer can hold a chain of a new room, so there is no need for prepareSend.
+        Room room =
+                context.rooms().createRoom(events.getFirst().sender(), events.getFirst().content());
+        context.gateway().getRecovery().recordAuthoredEvent(room, room.getEvent(0));
+        events.subList(1, events.size()).forEach(event -> memberships.appendInitialEvent(room, event));
+return room;
+}
 
     /** Applies the checks of {@code PUT /state} that are not authorization rules. */
     private void validateEvent(EventBody event, @Nullable String alias, boolean federated, RoomVersion version) {

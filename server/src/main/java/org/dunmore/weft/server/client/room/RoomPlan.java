@@ -111,11 +111,7 @@ final class RoomPlan {
         String version = request.getString(
                 "room_version",
                 Objects.requireNonNullElse(contentVersion, defaultVersion).getIdentifier());
-        if (RoomVersion.findVersion(version) == null) {
-            throw new MatrixException(
-                    400, "M_UNSUPPORTED_ROOM_VERSION", "room_version must be one of " + RoomVersion.listIdentifiers());
-        }
-        content.object().put("room_version", version).remove("creator");
+        content.object().put("room_version", parseVersion("room_version", version).getIdentifier()).remove("creator");
         creators.addAll(content.getStrings("additional_creators"));
         creators.addAll(trustedInvitees);
         if (!creators.isEmpty()) {
@@ -126,7 +122,13 @@ final class RoomPlan {
         addEvent(EventTypes.CREATE, "", content.object());
     }
 
-    private void addPowerLevels(String preset) {
+    static RoomVersion parseVersion(String parameterName, String identifier) {
+RoomVersion version = RoomVersion.findVersion(identifier);
+if (version == null) { throw new MatrixException(400, "M_UNSUPPORTED_ROOM_VERSION", parameterName + " must be one of " + RoomVersion.listIdentifiers()); }
+return version;
+}
+
+private void addPowerLevels(String preset) {
         ObjectNode content = requireNonNull(Json.parseObject(DEFAULT_POWER_LEVELS));
         if (preset.equals(PUBLIC_PRESET)) {
             content.put("invite", 50);
@@ -182,7 +184,7 @@ final class RoomPlan {
     }
 
     /** Applies the events to a temporary state graph, because an event that a room has stored cannot be removed. */
-    private static void requireAuthorized(List<EventBody> bodies) {
+    static void requireAuthorized(List<EventBody> bodies) {
         StateGraph graph = new StateGraph(new MemoryStore(), 0);
         EventCodec codec = new EventCodec();
         ServerKey placeholderKey = ServerKey.read(new ByteReader(new byte[ServerKey.BYTES]));

@@ -1,0 +1,229 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.Optional;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.core.event.RoomId;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.core.state.StateGraph;
+import org.slf4j.Logger;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.Future;
+
+/**
+ * Runs a {@link RoomMigration} for each tombstone: at the start, after each change that can affect it, and after a failure. The
+ * pending work is a function of the stored rooms, so it needs no queue on disk.
+ */
+final class MigrationScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(MigrationScheduler.class);
+
+    /** Batches the changes of a busy room. It doubles with each consecutive failure. */
+    private static final long MIN_INTERVAL_MILLIS = 250;
+
+    private static final long MAX_RETRY_MILLIS = 20_000;
+
+    /** The interval after a refusal. An invite ends it early. */
+    private static final long MAX_REFUSED_RETRY_MILLIS = 3_600_000;
+
+    /** How long a peer's claim of a backlog postpones late changes, which the missing events may cancel. */
+    private static final long MAX_BACKLOG_WAIT_MILLIS = 20_000;
+
+    private final RoomUpgrades.Services services;
+    private final ServerContext context;
+    private final UpgradeLinks links;
+
+    /** The jobs of each room that has a tombstone, by successor. */
+    private final Map<RoomId, Map<RoomId, Job>> jobsByRoom = new HashMap<>();
+
+    /** The jobs that the next state event of a room, or an invite to it, must start. */
+    private final Map<RoomId, Watch> watchesByRoom = new HashMap<>();
+
+    /** Bounds the rooms that a hostile creator can make this server join by upgrading repeatedly. */
+    private final Map<RoomId, Set<RoomId>> successorIdsByFirstRoom = new HashMap<>();
+
+    private final Set<RoomId> uncheckedRoomIds = new HashSet<>();
+
+    private record Watch(int frontier, Set<Job> jobs) {}
+
+    MigrationScheduler(RoomUpgrades.Services services, UpgradeLinks links) {
+        this.services = services;
+        this.links = links;
+        context = services.context();
+    }
+
+    void startMigrations() {
+        context.rooms().addTypeListener(UpgradeLinks.TOMBSTONE_TYPE, (room, _) -> scheduleCheck(room.getId()));
+        context.rooms().addAppendListener(room -> {
+            Watch watch = watchesByRoom.get(room.getId());
+            if (watch != null && watch.frontier != room.getCurrentFrontier()) {
+                startWatchingJobs(room.getId());
+            }
+        });
+        context.gateway().addInviteListener(userId -> {
+            if (!watchesByRoom.isEmpty()) {
+                context.gateway().getInvites(userId).forEach(invite -> startWatchingJobs(invite.roomId()));
+            }
+        });
+        context.rooms().getRooms().stream()
+                .filter(room -> !room.getStateGraph().listEventsOfKey(UpgradeLinks.TOMBSTONE_TYPE, "").isEmpty())
+                .forEach(room -> scheduleCheck(room.getId()));
+    }
+
+    /** Completes when the migration of {@code roomId} to {@code successorId} has run once more. */
+    CompletableFuture<Void> runMigration(RoomId roomId, RoomId successorId) {
+        Job job = jobsByRoom.computeIfAbsent(roomId, _ -> new HashMap<>()).computeIfAbsent(successorId, _ -> new Job(roomId, successorId));
+        job.requestRun();
+        return job.nextRun;
+    }
+
+    private void startWatchingJobs(RoomId roomId) {
+        Watch watch = watchesByRoom.remove(roomId);
+        if (watch != null) {
+            watch.jobs.forEach(Job::requestRun);
+        }
+    }
+
+    private void scheduleCheck(RoomId roomId) {
+        if (uncheckedRoomIds.add(roomId)) {
+            context.eventLoop().execute(() -> checkTombstones(roomId));
+        }
+    }
+
+    private void checkTombstones(RoomId roomId) {
+        uncheckedRoomIds.remove(roomId);
+        Room room = context.rooms().findRoom(roomId);
+        if (room == null) {
+            return;
+        }
+        Set<RoomId> successorIds = successorIdsByFirstRoom.computeIfAbsent(links.findFirstRoom(room).getId(), _ -> new HashSet<>());
+        for (UpgradeLinks.Tombstone tombstone : links.listTombstones(room)) {
+            if (successorIds.size() < UpgradeLinks.MAX_LINK_COUNT || successorIds.contains(tombstone.successorId())) {
+                successorIds.add(tombstone.successorId());
+                var _ = runMigration(roomId, tombstone.successorId());
+            }
+        }
+    }
+
+    private final class Job {
+        private final RoomId roomId;
+        private final RoomId successorId;
+        private CompletableFuture<Void> nextRun = new CompletableFuture<>();
+
+        /** Whether a run is queued, in progress, or ended less than {@link #MIN_INTERVAL_MILLIS} ago. */
+        private boolean isBusy;
+
+        private boolean isRunRequested;
+        private int failureCount;
+        private long backlogWaitMillis;
+        private @Nullable Future<?> retryTimer;
+
+        Job(RoomId roomId, RoomId successorId) {
+            this.roomId = roomId;
+            this.successorId = successorId;
+        }
+
+        void requestRun() {
+            isRunRequested = true;
+            if (!isBusy) {
+                isBusy = true;
+                context.eventLoop().execute(this::startRun);
+            }
+        }
+
+        private void startRun() {
+            isRunRequested = false;
+            if (retryTimer != null) {
+                retryTimer.cancel(false);
+            }
+            CompletableFuture<Void> run = nextRun;
+            nextRun = new CompletableFuture<>();
+            var _ = services.rooms().prepareRoom(roomId).thenCompose(this::migrateRoom).whenComplete((_, failure) -> {
+                finishRun(failure);
+                run.complete(null);
+            });
+        }
+
+        private CompletableFuture<Void> migrateRoom(Room room) {
+            watchRoom(roomId);
+            List<UpgradeLinks.Tombstone> tombstones = links.listTombstones(room);
+            Optional<RoomMigration> migration = tombstones.stream()
+                    .filter(tombstone -> tombstone.successorId().equals(successorId))
+                    .findFirst()
+                    .map(tombstone -> new RoomMigration(services, links, room, tombstone));
+            if (migration.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            tombstones.stream().map(UpgradeLinks.Tombstone::successorId).filter(id -> context.rooms().findRoom(id) == null).forEach(this::watchRoom);
+            if (!migration.get().listWaitingMembers().isEmpty()) {
+                watchRoom(successorId);
+            }
+            RecoveryGate recovery = context.gateway().getRecovery();
+            if (!context.commitGate().isStorageAvailable()
+                    || Stream.of(roomId, successorId).anyMatch(id -> !recovery.isReady(id) || (context.rooms().findRoom(id) != null && recovery.isRecovering(id)))) {
+                return CompletableFuture.failedFuture(new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, "the disk is full, or " + roomId + " is being recovered"));
+            }
+            return runSteps(migration.get());
+        }
+
+        private CompletableFuture<Void> runSteps(RoomMigration migration) {
+            CompletableFuture<Void> move = migration.copySnapshot().thenCompose(_ -> migration.moveMembers(failureCount));
+            // One member's failed join must not delay a ban.
+            return move.exceptionally(_ -> null)
+                    .thenRun(migration::moveAddresses)
+                    .thenCompose(_ -> copyAfterBacklog(migration))
+                    .thenCompose(_ -> move);
+        }
+
+        private CompletableFuture<Void> copyAfterBacklog(RoomMigration migration) {
+            if (context.gateway().hasPendingEvents(roomId) && backlogWaitMillis < MAX_BACKLOG_WAIT_MILLIS) {
+                backlogWaitMillis += MIN_INTERVAL_MILLIS;
+                isRunRequested = true;
+                return CompletableFuture.completedFuture(null);
+            }
+            backlogWaitMillis = 0;
+            return migration.copyLateChanges().thenCompose(_ -> migration.mergeConcurrentUpgrade());
+        }
+
+        private void watchRoom(RoomId watchedId) {
+            Room room = context.rooms().findRoom(watchedId);
+            int frontier = room == null ? StateGraph.EMPTY_FRONTIER : room.getCurrentFrontier();
+            watchesByRoom.computeIfAbsent(watchedId, _ -> new Watch(frontier, new HashSet<>())).jobs.add(this);
+        }
+
+        private void finishRun(@Nullable Throwable failure) {
+            failureCount = failure == null ? 0 : failureCount + 1;
+            if (failure != null) {
+                Throwable cause = ClientErrors.mapException(Objects.requireNonNullElse(failure.getCause(), failure));
+                if (!(cause instanceof MatrixException)) {
+                    LOG.error("cannot migrate {} to {}", roomId, successorId, cause);
+                } else if (failureCount == 1) {
+                    LOG.info("the migration of {} to {} will be retried: {}", roomId, successorId, cause.getMessage());
+                }
+                boolean isRefused = cause instanceof MatrixException error && error.getErrorCode().equals("M_FORBIDDEN");
+                long delayMillis = (long) Math.min(Math.scalb((double) MIN_INTERVAL_MILLIS, failureCount), isRefused ? (double) MAX_REFUSED_RETRY_MILLIS : (double) MAX_RETRY_MILLIS);
+                retryTimer = context.eventLoop().schedule(this::requestRun, delayMillis, TimeUnit.MILLISECONDS);
+            }
+            var _ = context.eventLoop().schedule(this::endInterval, MIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+
+        private void endInterval() {
+            isBusy = false;
+            if (isRunRequested) {
+                requestRun();
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+package org.dunmore.weft.server.client.room;
+
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.core.event.Identifiers;
+import java.util.Objects;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.client.common.JsonFields;
+import tools.jackson.databind.node.ObjectNode;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.UnauthorizedException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import java.util.Collections;
+import org.dunmore.weft.core.auth.Membership;
+import org.slf4j.LoggerFactory;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.ServerContext;
+import java.util.ArrayList;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.StateEvent;
+/** This server's part of a room upgrade: it moves the local members and addresses, and copies state. Every step is idempotent. */
+final class RoomMigration {
+    private static final Logger LOG = LoggerFactory.getLogger(RoomMigration.class);
+    private static final String SNAPSHOT_STEP = "snapshot";
+    private static final String ADDRESSES_STEP = "addresses";
+
+    private final RoomUpgrades.Services services;
+    private final ServerContext context;
+    private final UpgradeLinks links;
+    private final JsonTable finishedSteps;
+    private final Room room;
+    private final RoomId successorId;
+    private final StateEvent tombstone;
+    private final List<String> upgraderIds;
+
+    RoomMigration(RoomUpgrades.Services services, UpgradeLinks links, Room room, UpgradeLinks.Tombstone tombstone) {
+        this.services = services;
+        this.links = links;
+        this.room = room;
+        this.tombstone = tombstone.event();
+        context = services.context();
+        successorId = tombstone.successorId();
+        finishedSteps = new JsonTable(context.store(), Table.UPGRADE_STEPS);
+        upgraderIds = links.listTombstones(room).stream().map(listed -> listed.event().getSender()).distinct().toList();
+    }
+
+    /** Returns the local members of the old room that have yet to be moved. */
+    List<String> listWaitingMembers() {
+        return services.listLocalMembers(room).stream().filter(userId -> !isFinished(userId)).toList();
+    }
+
+    /** Copies the state that the upgrade saw, if a local user has created the replacement. */
+    CompletableFuture<Void> copySnapshot() {
+        Room successor = findSuccessor();
+        if (successor == null || !UpgradeLinks.isPredecessor(room, successor) || isFinished(SNAPSHOT_STEP) || !isLocalMember(successor, tombstone.getSender())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        StateCopier copier = new StateCopier(links, room, successor, tombstone);
+        return SlicedLoop.runSteps(context, copier.listSnapshot(), event -> copyEvent(copier, event, tombstone.getSender()))
+                .thenRun(() -> markFinished(SNAPSHOT_STEP));
+    }
+
+    /**
+     * Joins the waiting members that the replacement admits. Fails if its history cannot be fetched.
+     *
+     * @param attemptCount selects the member in whose name the history is requested, unless one is known to be invited
+     */
+    CompletableFuture<Void> moveMembers(int attemptCount) {
+        List<String> userIds = new ArrayList<>(listWaitingMembers());
+        Collections.rotate(userIds, attemptCount);
+        userIds.sort(Comparator.comparing(userId -> services.memberships().findRemoteInvite(userId, successorId).isEmpty()));
+        return SlicedLoop.runSteps(context, userIds, this::moveMember);
+    }
+
+    private CompletableFuture<Void> moveMember(String userId) {
+        Room held = context.rooms().findRoom(successorId);
+        if (held != null && (!links.isReplacement(room, held) || (held.getServers().isJoined(context.serverName()) && !isAdmitted(held, userId) && !hasLeft(held, userId)))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return services.memberships()
+                .prepareJoin(successorId, userId, List.of(Identifiers.getServerName(tombstone.getSender())))
+                .thenAccept(successor -> {
+                    if (hasLeft(successor, userId)) {
+                        markFinished(userId);
+                    } else if (links.isReplacement(room, successor) && RoomAccess.isJoined(room, userId) && isAdmitted(successor, userId)) {
+                        ClientErrors.requireStorage(context);
+                        services.memberships().joinRoom(successor, userId, null);
+                        services.settings().copyRoomSettings(userId, room.getId(), successorId);
+                        markFinished(userId);
+                    }
+                });
+    }
+
+    private static boolean isAdmitted(Room successor, String userId) {
+        Membership membership = successor.getCurrentState().getMembership(userId);
+        return membership == Membership.JOIN || membership == Membership.INVITE
+                || (membership == Membership.NONE && successor.getCurrentState().getJoinRule().equals("public"));
+    }
+
+    private static boolean hasLeft(Room successor, String userId) {
+        StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null && member.getMembership() == Membership.LEAVE && member.getSender().equals(userId);
+    }
+
+    /** Moves this server's aliases and its directory entry, once it is in the replacement. */
+    void moveAddresses() {
+        Room successor = findSuccessor();
+        if (successor != null && !isFinished(ADDRESSES_STEP)) {
+            services.aliases().moveAliases(room.getId(), successorId);
+            services.directory().moveEntry(room.getId(), successorId);
+            markFinished(ADDRESSES_STEP);
+        }
+    }
+
+    /** Copies the late changes of local senders, and all others if a local user has upgraded the room: either server may be gone. */
+    CompletableFuture<Void> copyLateChanges() {
+        Room successor = findSuccessor();
+        if (successor == null || !links.isConfirmedReplacement(room, successor)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        StateCopier copier = new StateCopier(links, room, successor, tombstone);
+        return SlicedLoop.runSteps(context, copier.listLateChanges(), event -> Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
+                .filter(userId -> isLocalMember(successor, userId) && !isFinished(event.getId().toString()))
+                .findFirst()
+                .map(authorId -> copyEvent(copier, event, authorId).thenRun(() -> markFinished(event.getId().toString())))
+                .orElseGet(() -> CompletableFuture.completedFuture(null)));
+    }
+
+    private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
+        return services.rooms().prepareRoom(successorId).thenAccept(successor -> {
+            // An unban precedes the invite of a user who has returned.
+            if (authorCopy(copier, successor, event, authorId) && Memberships.isPresent(event.getMembership())) {
+                var _ = authorCopy(copier, successor, event, authorId);
+            }
+        });
+    }
+
+    private boolean authorCopy(StateCopier copier, Room successor, StateEvent event, String authorId) {
+        ObjectNode content = copier.createCopy(event);
+        if (content == null) {
+            return false;
+        }
+        ClientErrors.requireStorage(context);
+        String refusal = "its sender lacks the right in that room";
+        try {
+            if (copier.isPermitted(event, content)) {
+                services.rooms().authorEvent(successor, authorId, event.getType(), event.getStateKey(), content);
+                return true;
+            }
+        } catch (UnauthorizedException | MatrixException e) {
+            refusal = e.getMessage();
+        }
+        LOG.warn("did not copy {} of {} to {}: {}", event.getId(), room.getId(), successorId, refusal);
+        return false;
+    }
+
+    /** Replaces this migration's room with that of a concurrent upgrade, if that one is the first of the successors. */
+    CompletableFuture<Void> mergeConcurrentUpgrade() {
+        Room successor = findSuccessor();
+        List<Room> successors = links.listSuccessors(room);
+        if (successor == null || successors.indexOf(successor) <= 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        RoomId remainingId = successors.getFirst().getId();
+        return redirectRoom(links.findLastUpgrade(successor).getId(), null, remainingId)
+                .thenCompose(_ -> redirectRoom(room.getId(), successorId, remainingId));
+    }
+
+    private CompletableFuture<Void> redirectRoom(RoomId roomId, @Nullable RoomId expectedSuccessorId, RoomId newSuccessorId) {
+        return services.rooms().prepareRoom(roomId).thenAccept(redirected -> {
+            if (Objects.equals(links.findSuccessorId(redirected), expectedSuccessorId)) {
+                services.findLocalUpgrader(redirected).ifPresent(userId -> services.closeRoom(redirected, userId, newSuccessorId));
+            }
+        });
+    }
+
+    /** Returns the replacement if this server is in it. */
+    private @Nullable Room findSuccessor() {
+        Room successor = context.rooms().findRoom(successorId);
+        return successor != null && successor.getServers().isJoined(context.serverName()) && links.isReplacement(room, successor) ? successor : null;
+    }
+
+    private boolean isLocalMember(Room successor, String userId) {
+        return Identifiers.isUserOfServer(userId, context.serverName()) && RoomAccess.isJoined(successor, userId);
+    }
+
+    private boolean isFinished(String step) {
+        return finishedSteps.contains(room.getId().toString(), successorId.toString(), step);
+    }
+
+    private void markFinished(String step) {
+        finishedSteps.put(JsonFields.createObject(), room.getId().toString(), successorId.toString(), step);
+    }
+}

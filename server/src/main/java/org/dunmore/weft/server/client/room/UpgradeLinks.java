@@ -1,0 +1,160 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.Objects;
+import tools.jackson.databind.node.ObjectNode;
+import org.dunmore.weft.core.event.RoomId;
+import tools.jackson.databind.JsonNode;
+import java.util.function.Function;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.event.EventId;
+import java.util.Comparator;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
+import java.util.ArrayList;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.RoomView;
+/** The links between a room and its replacements: tombstones in one direction, and predecessors in the other. */
+final class UpgradeLinks {
+    static final String TOMBSTONE_TYPE = "m.room.tombstone";
+    static final String REPLACEMENT_ROOM = "replacement_room";
+
+    /** The most rooms that are followed in a chain of upgrades, and the most tombstones that are read in one room. */
+    static final int MAX_LINK_COUNT = 32;
+
+    private final RoomRegistry rooms;
+    private final Function<Room, RoomView> views;
+
+    record Tombstone(StateEvent event, RoomId successorId) {}
+
+    UpgradeLinks(RoomRegistry rooms, Function<Room, RoomView> views) {
+        this.rooms = rooms;
+        this.views = views;
+    }
+
+    /** Returns the content of {@code event} as clients see it. */
+    ObjectNode readContent(Room room, StateEvent event) {
+        RoomView view = views.apply(room);
+        ShownEvent shown = view.showContent(event.getPosition(), view.createDependencies());
+        return shown.redaction() == null ? Contents.parseContent(shown.body()) : Contents.redactContent(shown.body());
+    }
+
+    /** Returns the room that the tombstone of the current state names. */
+    @Nullable RoomId findSuccessorId(Room room) {
+        StateEvent event = room.getCurrentState().get(TOMBSTONE_TYPE, "");
+        return event == null ? null : parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
+    }
+
+    /** Returns the current tombstone, and the others whose senders have the right to upgrade. It is empty if the room is not replaced. */
+    List<Tombstone> listTombstones(Room room) {
+        if (findSuccessorId(room) == null) {
+            return List.of();
+        }
+        StateEvent current = room.getCurrentState().get(TOMBSTONE_TYPE, "");
+        List<StateEvent> events = room.getStateGraph().listEventsOfKey(TOMBSTONE_TYPE, "");
+        List<Tombstone> tombstones = new ArrayList<>();
+        for (StateEvent event : events.subList(Math.max(0, events.size() - MAX_LINK_COUNT), events.size())) {
+            RoomId successorId = parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
+            if (successorId != null && (event.equals(current) || mayUpgrade(room, event.getSender()))) {
+                tombstones.add(new Tombstone(event, successorId));
+            }
+        }
+        return tombstones;
+    }
+
+    static boolean mayUpgrade(Room room, String userId) {
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        return room.getCurrentState().getMembership(userId) != Membership.BAN
+                && levels.getUserLevel(userId) >= levels.getRequiredLevel(TOMBSTONE_TYPE, true);
+    }
+
+    /** Returns the predecessors that the create events claim, nearest first, as far as this server holds them. */
+    List<RoomId> listPredecessorIds(Room room) {
+        List<RoomId> roomIds = new ArrayList<>();
+        RoomId roomId = findPredecessorId(room);
+        while (roomId != null && roomIds.size() < MAX_LINK_COUNT) {
+            roomIds.add(roomId);
+            Room predecessor = rooms.findRoom(roomId);
+            roomId = predecessor == null ? null : findPredecessorId(predecessor);
+        }
+        return roomIds;
+    }
+
+    /** Returns whether {@code successor} was created to replace {@code room} or, by a concurrent upgrade, one of its predecessors. */
+    boolean isReplacement(Room room, Room successor) {
+        return isPredecessor(room, successor)
+                || (!room.getId().equals(successor.getId()) && listPredecessorIds(room).contains(findPredecessorId(successor)));
+    }
+
+    /** Like {@link #isReplacement}, but a tombstone must confirm each predecessor on the way, which any room can claim. */
+    boolean isConfirmedReplacement(Room room, Room successor) {
+        return listConfirmedChain(room).stream().anyMatch(listed -> isPredecessor(listed, successor));
+}
+
+/** Returns the room from which confirmed upgrades have led to {@code room}. */
+Room findFirstRoom(Room room) { return listConfirmedChain(room).getLast(); }
+
+private List<Room> listConfirmedChain(Room room) {
+List<Room> chain = new ArrayList<>(List.of(room));
+for (RoomId predecessorId : listPredecessorIds(room)) { Room predecessor = rooms.findRoom(predecessorId);
+if (predecessor == null || !listSuccessors(predecessor).contains(chain.getLast())) { break; }
+chain.add(predecessor); }
+return chain;
+    }
+
+    /**
+     * Returns the replacements of {@code room} that this server holds. The first is the one that remains after concurrent upgrades.
+     * The order depends on no event but their roots, so that servers with different knowledge write no cycle of tombstones.
+     */
+    List<Room> listSuccessors(Room room) {
+        return listTombstones(room).stream()
+                .map(tombstone -> rooms.findRoom(tombstone.successorId()))
+                .filter(Objects::nonNull)
+                .filter(successor -> isReplacement(room, successor))
+                .distinct()
+                .sorted(Comparator.comparing((Room successor) -> isPredecessor(room, successor))
+                        .thenComparing(successor -> successor.getId().createEventId()))
+                .toList();
+    }
+
+    /** Returns {@code room}, or the last room that its own upgrades have created. */
+    Room findLastUpgrade(Room room) {
+        Room current = room;
+        for (int count = 0; count < MAX_LINK_COUNT; count++) {
+            List<Room> successors = listSuccessors(current);
+            if (successors.isEmpty() || !isPredecessor(current, successors.getFirst())) {
+                break;
+            }
+            current = successors.getFirst();
+        }
+        return current;
+    }
+
+    /** Returns whether a predecessor of {@code room} holds the event {@code eventId}. */
+    boolean isPredecessorEvent(Room room, EventId eventId) {
+        return listPredecessorIds(room).stream()
+                .map(rooms::findRoom)
+                .anyMatch(predecessor -> predecessor != null && predecessor.findPosition(eventId) >= 0);
+    }
+
+    static boolean isPredecessor(Room room, Room successor) {
+        return room.getId().equals(findPredecessorId(successor));
+    }
+
+    private static @Nullable RoomId findPredecessorId(Room room) {
+        return parseRoomId(Contents.parseContent(room.getEvent(0).getBody()).path("predecessor").path("room_id"));
+    }
+
+    private static @Nullable RoomId parseRoomId(JsonNode value) {
+        try {
+            return value.isString() ? RoomId.parse(value.stringValue()) : null;
+        } catch (MalformedDataException e) {
+            return null;
+        }
+    }
+}
