@@ -7,6 +7,7 @@ import subprocess
 import tempfile
 import time
 import unittest
+import uuid
 from pathlib import Path
 
 from sync_client import SyncClient, User, is_synthetic, map_bodies
@@ -83,6 +84,11 @@ class ClusterTestCase(unittest.TestCase):
         """Returns the output of an operator's command on the server with the index `server`."""
         config_file = Path(self.servers[server]["data_directory"]).parent / "weft.toml"
         return subprocess.check_output([WEFT, *arguments, "--config", config_file], text=True)
+
+    def transfer_bundle(self, writer, recipient):
+        path = self.directory / f"{uuid.uuid4()}.bundle"
+        self.run_command(writer, "bundle", "export", self.servers[recipient]["name"], path)
+        return self.run_command(recipient, "bundle", "import", path)
 
     def restart_servers(self, servers):
         self.run_cluster_command("kill", servers)

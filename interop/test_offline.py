@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import uuid
 from pathlib import Path
 
 from cluster_case import CONVERGENCE_SECONDS, ClusterTestCase, await_convergence, await_event, create_clients
@@ -17,11 +16,6 @@ def search_with_sdk(user, term):
 
 
 class OfflineTest(ClusterTestCase):
-    def transfer_bundle(self, writer, recipient):
-        path = self.directory / f"{uuid.uuid4()}.bundle"
-        self.run_command(writer, "bundle", "export", self.servers[recipient]["name"], path)
-        return self.run_command(recipient, "bundle", "import", path)
-
     def test_bundles(self):
         users = self.register_users("user")
         leaver = User(users[0].url, "leaver")

@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation;
 
-import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
+import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 
 /**
  * The federation protocol as a state machine without I/O or threads. One thread calls the input methods, then

@@ -11,7 +11,9 @@ public final class RoomVersionFeatures {
     private RoomVersionFeatures() {}
 
     /** Returns the features of this release's room versions, followed by {@code otherFeatures}. */
-public static List<String> listFeatures(String... otherFeatures) { return Stream.concat(streamOptionalVersions().map(RoomVersionFeatures::getFeature), Stream.of(otherFeatures)).toList();
+    public static List<String> listFeatures(String... otherFeatures) {
+        return Stream.concat(streamOptionalVersions().map(RoomVersionFeatures::getFeature), Stream.of(otherFeatures))
+                .toList();
     }
 
     /** Returns the versions that a peer with {@code features} lacks, oldest first. Every release names some feature. */

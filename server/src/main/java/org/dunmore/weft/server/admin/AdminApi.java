@@ -34,7 +34,13 @@ public final class AdminApi {
                 new RoomEndpoints(context.server().rooms(), context.setup().rootCertificate());
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
-api.addAsyncRoute("POST", "/rooms/{roomId}/upgrade", request -> context.clientApi().getUpgrades().upgradeAsOperator(rooms.findRoom(request), JsonFields.parseOptionalBody(request)).thenApply(Response::fromJson));
+        api.addAsyncRoute(
+                "POST",
+                "/rooms/{roomId}/upgrade",
+                request -> context.clientApi()
+                        .getUpgrades()
+                        .upgradeAsOperator(rooms.findRoom(request), JsonFields.parseOptionalBody(request))
+                        .thenApply(Response::fromJson));
         AccountEndpoints accounts = new AccountEndpoints(
                 context.clientApi().getAccounts(),
                 context.clientApi().getProfiles(),

@@ -24,7 +24,7 @@ import picocli.CommandLine.ScopeType;
             ServerCommand.class,
             UserCommand.class,
             RoomCommand.class,
-TokenCommand.class,
+            TokenCommand.class,
             KeyCommand.class,
             DataCommand.Backup.class,
             DataCommand.Restore.class,

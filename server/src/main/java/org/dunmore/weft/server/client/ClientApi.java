@@ -61,7 +61,7 @@ private final RoomUpgrades upgrades;
         RoomAccess rooms = new RoomAccess(context, accounts);
         RemoteQueries queries = new RemoteQueries(context);
         profiles = new Profiles(context, rooms, accounts, queries);
-        Aliases aliases = new Aliases(context, rooms, queries);
+        Aliases aliases = new Aliases(context, rooms, queries, this::getView);
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
         Memberships memberships = new Memberships(context, rooms, accounts, profiles, queries);

@@ -193,7 +193,9 @@ final class ApiFixture implements TimeSource, CommitGate {
         }
     }
 
-    static void runOnLoop(Runnable task) { CompletableFuture.runAsync(task, EVENT_LOOP.inEventLoop() ? Runnable::run : EVENT_LOOP).join();
+    static void runOnLoop(Runnable task) {
+        CompletableFuture.runAsync(task, EVENT_LOOP.inEventLoop() ? Runnable::run : EVENT_LOOP)
+                .join();
     }
 
     @Override

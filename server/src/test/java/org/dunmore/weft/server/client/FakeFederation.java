@@ -1,12 +1,12 @@
 package org.dunmore.weft.server.client;
 
 import java.util.ArrayList;
-import org.dunmore.weft.core.event.RoomId;
-import java.util.concurrent.CompletableFuture;
-import org.dunmore.weft.core.graph.Room;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.client.ApiFixture.User;
 
@@ -21,7 +21,8 @@ final class FakeFederation {
         ApiFixture server = new ApiFixture(name);
         server.gateway.historyFetcher = roomId -> isJoined(server, roomId) || pullRoom(server, roomId)
                 ? CompletableFuture.completedFuture(null)
-                : CompletableFuture.failedFuture(new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, "no server of " + roomId + " is reachable"));
+                : CompletableFuture.failedFuture(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE, "no server of " + roomId + " is reachable"));
         servers.add(server);
         return server;
     }
@@ -81,7 +82,9 @@ final class FakeFederation {
 
     private boolean pullRoom(ApiFixture server, RoomId roomId) {
         List<ApiFixture> sources = servers.stream()
-                .filter(source -> !source.equals(server) && isolatedServers.contains(source) == isolatedServers.contains(server) && isJoined(source, roomId))
+                .filter(source -> !source.equals(server)
+                        && isolatedServers.contains(source) == isolatedServers.contains(server)
+                        && isJoined(source, roomId))
                 .toList();
         sources.forEach(source -> server.pullFrom(source, roomId.toString()));
         return !sources.isEmpty();

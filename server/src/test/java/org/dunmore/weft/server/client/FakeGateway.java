@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -34,7 +34,7 @@ final class FakeGateway implements RoomGateway {
     CompletableFuture<Void> joinOutcome = CompletableFuture.completedFuture(null);
     Function<RoomId, CompletableFuture<Void>> historyFetcher = _ -> joinOutcome;
 
-/** The real gateway hides the invites to a room that has a joined local user. */
+    /** The real gateway hides the invites to a room that has a joined local user. */
     boolean hidesInvites;
 
     RecoveryGate recovery = new FinishedRecovery();
@@ -66,7 +66,8 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        lastCandidateServers = candidateServers; return historyFetcher.apply(roomId);
+        lastCandidateServers = candidateServers;
+        return historyFetcher.apply(roomId);
     }
 
     @Override

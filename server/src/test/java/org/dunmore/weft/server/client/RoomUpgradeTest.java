@@ -1,21 +1,22 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.server.client.common.LevelDocument;
-import org.dunmore.weft.federation.peer.PeerStatus;
-import org.dunmore.weft.core.store.Table;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import java.util.Comparator;
-import org.dunmore.weft.core.event.EventTypes;
+import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
-import org.dunmore.weft.server.client.room.RoomUpgrades;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
-import tools.jackson.databind.JsonNode;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.common.LevelDocument;
+import org.dunmore.weft.server.client.room.RoomUpgrades;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Upgrades a private room to the newest version. Amal created it, and Bo on the other server is a moderator. */
 class RoomUpgradeTest {
@@ -34,7 +35,8 @@ class RoomUpgradeTest {
 
     @Test
     void replacementHasTheStateAndTheMembers() {
-        amal.post("/rooms/" + roomId + "/ban", "{'user_id':'@spam:c.test','reason':'spam'}").assertOk();
+        amal.post("/rooms/" + roomId + "/ban", "{'user_id':'@spam:c.test','reason':'spam'}")
+                .assertOk();
         putState(bo, roomId, "org.dunmore.weft.seal/server:c.test", "{'sealed':true}");
         putState(bo, roomId, "x.pump/3", "{'flow':7}");
         amal.changeMembership(roomId, "invite", "@dee:d.test").assertOk();
@@ -48,7 +50,8 @@ class RoomUpgradeTest {
         assertThat(create.at("/predecessor/room_id").stringValue()).isEqualTo(roomId);
         assertThat(create.get("room_version").stringValue()).isEqualTo(NEW_VERSION);
         assertThat(create.get("type").stringValue()).isEqualTo("x.team");
-        assertThat(LevelDocument.parseContent(getState(amal, newId, EventTypes.POWER_LEVELS))).isEqualTo(levels);
+        assertThat(LevelDocument.parseContent(getState(amal, newId, EventTypes.POWER_LEVELS)))
+                .isEqualTo(levels);
         assertState(roomId, "m.room.tombstone", "/replacement_room", newId);
         assertState(newId, "m.room.name", "/name", "Water");
         assertState(newId, "x.pump/3", "/flow", "7");
@@ -63,18 +66,25 @@ class RoomUpgradeTest {
 
     @Test
     void eachServerMovesItsAddressesAndItsUsersSettings() {
-        bo.put("/directory/room/#pumps:b.test", "{'room_id':'%s'}".formatted(roomId)).assertOk();
+        bo.put("/directory/room/#pumps:b.test", "{'room_id':'%s'}".formatted(roomId))
+                .assertOk();
         bo.put("/directory/list/room/" + roomId, "{'visibility':'public'}").assertOk();
         bo.put("/user/@bo:b.test/rooms/" + roomId + "/tags/m.favourite", "{}").assertOk();
-        bo.put("/user/@bo:b.test/account_data/m.direct", "{'@amal:a.test':['%s']}".formatted(roomId)).assertOk();
+        bo.put("/user/@bo:b.test/account_data/m.direct", "{'@amal:a.test':['%s']}".formatted(roomId))
+                .assertOk();
 
         String newId = upgradeRoom(amal, roomId);
 
-        federation.awaitAssertions(() -> assertThat(bo.get("/directory/room/#pumps:b.test").getString("room_id")).isEqualTo(newId));
-        assertThat(amal.get("/directory/room/#water:a.test").getString("room_id")).isEqualTo(newId);
-        assertThat(bo.get("/publicRooms").assertOk().findValuesAsString("room_id")).containsExactly(newId);
+        federation.awaitAssertions(
+                () -> assertThat(bo.get("/directory/room/#pumps:b.test").getString("room_id"))
+                        .isEqualTo(newId));
+        assertThat(amal.get("/directory/room/#water:a.test").getString("room_id"))
+                .isEqualTo(newId);
+        assertThat(bo.get("/publicRooms").assertOk().findValuesAsString("room_id"))
+                .containsExactly(newId);
         bo.get("/user/@bo:b.test/rooms/" + newId + "/tags").assertBody("{'tags':{'m.favourite':{}}}");
-        bo.get("/user/@bo:b.test/account_data/m.direct").assertBody("{'@amal:a.test':['%s','%s']}".formatted(roomId, newId));
+        bo.get("/user/@bo:b.test/account_data/m.direct")
+                .assertBody("{'@amal:a.test':['%s','%s']}".formatted(roomId, newId));
     }
 
     @Test
@@ -97,8 +107,14 @@ class RoomUpgradeTest {
 
     @Test
     void outdatedServersAreNamed() {
-        west.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, true, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
-        assertThat(requestUpgrade(amal, roomId).assertOk().get(RoomUpgrades.OUTDATED_SERVERS).valueStream().map(JsonNode::stringValue)).containsExactly("b.test");
+        west.gateway.peerStatuses =
+                List.of(new PeerStatus("b.test", null, true, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
+        assertThat(requestUpgrade(amal, roomId)
+                        .assertOk()
+                        .get(RoomUpgrades.OUTDATED_SERVERS)
+                        .valueStream()
+                        .map(JsonNode::stringValue))
+                .containsExactly("b.test");
         assertThat(listBodies(ali, roomId)).anyMatch(body -> body.endsWith("upgraded: b.test"));
     }
 
@@ -163,7 +179,8 @@ class RoomUpgradeTest {
 
         assertMembership(newId, ali.id, "join");
         assertState(newId, "m.room.name", "/name", "Water");
-        assertThat(getState(amal, newId, EventTypes.POWER_LEVELS).get("users").has(bea.id)).isFalse();
+        assertThat(getState(amal, newId, EventTypes.POWER_LEVELS).get("users").has(bea.id))
+                .isFalse();
     }
 
     @Test
@@ -195,7 +212,8 @@ class RoomUpgradeTest {
 
     @Test
     void concurrentUpgradesEndInOneRoom() {
-        String sharedId = federation.createRoom(amal, "{'creation_content':{'additional_creators':['@bo:b.test']}}", ali, bo, bea);
+        String sharedId = federation.createRoom(
+                amal, "{'creation_content':{'additional_creators':['@bo:b.test']}}", ali, bo, bea);
         federation.splitOff(east);
         String westId = upgradeRoom(amal, sharedId);
         String eastId = upgradeRoom(bo, sharedId);
@@ -208,7 +226,9 @@ class RoomUpgradeTest {
 
         federation.healSplit();
 
-        List<String> roomIds = Stream.of(westId, eastId).sorted(Comparator.comparing(id -> RoomId.parse(id).createEventId())).toList();
+        List<String> roomIds = Stream.of(westId, eastId)
+                .sorted(Comparator.comparing(id -> RoomId.parse(id).createEventId()))
+                .toList();
         String remainingId = roomIds.getFirst();
         awaitMembers(remainingId, amal, ali, bo, bea);
         federation.awaitAssertions(() -> {
@@ -232,7 +252,8 @@ class RoomUpgradeTest {
         putState(amal, roomId, "m.room.tombstone", "{'replacement_room':'%s'}".formatted(otherId));
         federation.runBackgroundWork();
         awaitMembers(otherId, amal);
-        assertThat(amal.get("/directory/room/#water:a.test").getString("room_id")).isEqualTo(roomId);
+        assertThat(amal.get("/directory/room/#water:a.test").getString("room_id"))
+                .isEqualTo(roomId);
     }
 
     private static Reply requestUpgrade(User user, String roomId) {
@@ -258,11 +279,15 @@ class RoomUpgradeTest {
     }
 
     private static List<String> listBodies(User user, String roomId) {
-        return user.get("/rooms/" + roomId + "/messages?dir=b&limit=100").assertOk().findValuesAsString("body");
+        return user.get("/rooms/" + roomId + "/messages?dir=b&limit=100")
+                .assertOk()
+                .findValuesAsString("body");
     }
 
     private void assertState(String roomId, String key, String pointer, String expectedValue) {
-        assertThat(getState(amal, roomId, key).at(pointer).asString("")).as(key + pointer).isEqualTo(expectedValue);
+        assertThat(getState(amal, roomId, key).at(pointer).asString(""))
+                .as(key + pointer)
+                .isEqualTo(expectedValue);
     }
 
     private void assertMembership(String roomId, String userId, String expectedMembership) {
@@ -270,7 +295,11 @@ class RoomUpgradeTest {
     }
 
     private void awaitMembers(String roomId, User... expectedMembers) {
-        federation.awaitAssertions(() -> assertThat(amal.get("/rooms/" + roomId + "/joined_members").assertOk().get("joined").propertyNames())
-                .containsExactlyInAnyOrderElementsOf(Stream.of(expectedMembers).map(user -> user.id).toList()));
+        federation.awaitAssertions(() -> assertThat(amal.get("/rooms/" + roomId + "/joined_members")
+                        .assertOk()
+                        .get("joined")
+                        .propertyNames())
+                .containsExactlyInAnyOrderElementsOf(
+                        Stream.of(expectedMembers).map(user -> user.id).toList()));
     }
 }

@@ -1,19 +1,20 @@
 package org.dunmore.weft.server.client.common;
 
 import java.util.LinkedHashMap;
-import java.util.Objects;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.JsonNode;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import org.dunmore.weft.core.state.RoomState;
-import java.util.stream.Stream;
-import org.dunmore.weft.core.graph.Room;
-import java.util.List;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.state.StateEvent;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** The content of a power levels event as clients know it, as a map from each entry to its level. */
 public record LevelDocument(Map<Entry, Long> levels) {
     public static final String USERS = "users";
@@ -44,7 +45,9 @@ public record LevelDocument(Map<Entry, Long> levels) {
     /** Returns the content for all levels of {@code state}, without the creators. */
     public static ObjectNode readContent(Room room, RoomState state) {
         StateEvent event = state.get(EventTypes.POWER_LEVELS, "");
-        return event == null ? JsonFields.createObject() : Contents.parseContent(room.getEvent(event.getPosition()).getBody());
+        return event == null
+                ? JsonFields.createObject()
+                : Contents.parseContent(room.getEvent(event.getPosition()).getBody());
     }
 
     public static LevelDocument readLevels(Room room, int frontier) {

@@ -1,11 +1,12 @@
 package org.dunmore.weft.server.client.common;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.Iterator;
-import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.server.http.FairScheduler;
+import java.util.function.Function;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.http.FairScheduler;
+
 /** Runs one step for each element of a long sequence on the event loop, and lets other work run between slices of steps. */
 public final class SlicedLoop<T> {
     private final ServerContext context;
@@ -20,7 +21,8 @@ public final class SlicedLoop<T> {
     }
 
     /** Starts each step when the previous one has completed. The result fails with the first step that fails. */
-    public static <T> CompletableFuture<Void> runSteps(ServerContext context, Iterable<T> elements, Function<T, CompletableFuture<Void>> step) {
+    public static <T> CompletableFuture<Void> runSteps(
+            ServerContext context, Iterable<T> elements, Function<T, CompletableFuture<Void>> step) {
         SlicedLoop<T> loop = new SlicedLoop<>(context, elements.iterator(), step);
         loop.runSlice();
         return loop.result;
@@ -29,8 +31,11 @@ public final class SlicedLoop<T> {
     private void runSlice() {
         long startNanos = System.nanoTime();
         while (elements.hasNext()) {
-            CompletableFuture<Void> future = CompletableFuture.completedFuture(elements.next()).thenCompose(step);
-            if (!future.isDone() || future.isCompletedExceptionally() || System.nanoTime() - startNanos > FairScheduler.SLICE_NANOS) {
+            CompletableFuture<Void> future =
+                    CompletableFuture.completedFuture(elements.next()).thenCompose(step);
+            if (!future.isDone()
+                    || future.isCompletedExceptionally()
+                    || System.nanoTime() - startNanos > FairScheduler.SLICE_NANOS) {
                 var _ = future.whenComplete((_, failure) -> {
                     if (failure == null) {
                         var _ = context.eventLoop().schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);

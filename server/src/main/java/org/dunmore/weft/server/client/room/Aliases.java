@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.function.Function;
+import org.dunmore.weft.core.view.RoomView;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -44,14 +47,16 @@ public final class Aliases {
     private final RemoteQueries queries;
     private final JsonTable aliases;
     private final JsonTable aliasesByRoom;
+private final KnownAliases knownAliases;
 
-    public Aliases(ServerContext context, RoomAccess rooms, RemoteQueries queries) {
+    public Aliases(ServerContext context, RoomAccess rooms, RemoteQueries queries, Function<Room, RoomView> views) {
         this.context = context;
         this.rooms = rooms;
         this.queries = queries;
         aliases = new JsonTable(context.store(), Table.ALIASES);
         aliasesByRoom = new JsonTable(context.store(), Table.ROOM_ALIASES);
-        queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias")));
+        knownAliases = new KnownAliases(context, new UpgradeLinks(context.rooms(), views));
+queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias")));
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -72,7 +77,32 @@ public final class Aliases {
         });
     }
 
-    CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
+    /** Asks the server of {@code alias}. While that is unreachable, an alias that it has confirmed is resolved here. */
+CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
+return isLocal(requireAlias(alias)) ? queryAlias(alias) : knownAliases.listClaimingRooms(alias).thenCompose(claimingRooms -> claimingRooms.isEmpty() ? queryAlias(alias) : resolveClaimedAlias(alias, claimingRooms));
+}
+
+private CompletableFuture<ResolvedAlias> resolveClaimedAlias(String alias, List<Room> claimingRooms) {
+Optional<CompletableFuture<ResolvedAlias>> fallback = knownAliases.findConfirmedRoom(alias, claimingRooms).map(room -> CompletableFuture.completedFuture(describeRoom(room)));
+CompletableFuture<ResolvedAlias> result = queryAlias(alias)
+.thenApply(resolved -> { knownAliases.recordAnswer(alias, resolved.roomId()); return resolved; })
+.exceptionallyCompose(failure -> {
+if (failure.getCause() instanceof MatrixException error && error.getErrorCode().equals("M_NOT_FOUND")) {
+knownAliases.recordAnswer(alias, null);
+} else if (fallback.isPresent()) { return fallback.get(); }
+return CompletableFuture.failedFuture(failure);
+});
+boolean isUnreachable = context.gateway().getPeerStatuses().stream().anyMatch(peer -> peer.name().equals(Identifiers.getServerName(alias)) && !peer.connected() && peer.unreachableSinceMillis() >= 0);
+return isUnreachable ? fallback.orElse(result) : result;
+}
+
+/** Remembers the answer by which a user has joined  a room, which this server may not have held at that time. */
+void recordJoin(String alias, RoomId roomId) {
+Room room = context.rooms().findRoom(roomId);
+if (!isLocal(alias) && room != null && KnownAliases.claimsAlias(room, alias)) { knownAliases.recordAnswer(alias, roomId); }
+}
+
+private CompletableFuture<ResolvedAlias> queryAlias(String alias) {
         return queries.sendQuery(
                 Identifiers.getServerName(requireAlias(alias)),
                 QUERY_TYPE,
@@ -94,15 +124,15 @@ public final class Aliases {
     }
 
     /** Points this server's aliases of {@code roomId} to {@code successorId}. */
-void moveAliases(RoomId roomId, RoomId successorId) {
-for (ObjectNode row : aliasesByRoom.list(roomId.toString())) {
-String alias = row.get("alias").stringValue();
-aliasesByRoom.delete(roomId.toString(), alias);
-storeAlias(alias, successorId, getEntry(alias).get("creator").stringValue());
-}
-}
+    void moveAliases(RoomId roomId, RoomId successorId) {
+        for (ObjectNode row : aliasesByRoom.list(roomId.toString())) {
+            String alias = row.get("alias").stringValue();
+            aliasesByRoom.delete(roomId.toString(), alias);
+            storeAlias(alias, successorId, getEntry(alias).get("creator").stringValue());
+        }
+    }
 
-/** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
+    /** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */
     void validateCanonicalAlias(Room room, JsonFields content) {
         validateAddedAliases(
                 RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""),
@@ -172,12 +202,15 @@ storeAlias(alias, successorId, getEntry(alias).get("creator").stringValue());
     }
 
     private ObjectNode resolveLocalAlias(String alias) {
-        Room room = getRoom(getEntry(alias));
-        List<String> servers = room.getServers().getJoinedServers().stream()
+        return describeRoom(getRoom(getEntry(alias))).toJson();
+}
+
+private ResolvedAlias describeRoom(Room room) {
+List<String> servers = room.getServers().getJoinedServers().stream()
                 .sorted(Comparator.comparing(name -> !name.equals(context.serverName())))
                 .limit(MAX_RESOLVED_SERVERS)
                 .toList();
-        return new ResolvedAlias(room.getId(), servers).toJson();
+        return new ResolvedAlias(room.getId(), servers);
     }
 
     private ObjectNode getEntry(String alias) {

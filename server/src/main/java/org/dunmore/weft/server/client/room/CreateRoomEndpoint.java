@@ -97,15 +97,15 @@ public final class CreateRoomEndpoint {
                 JsonFields.createObject().put("room_id", room.getId().toString()));
     }
 
-/** Creates a room from {@code events}, which {@link RoomPlan#requireAuthorized} has accepted. */
-static Room storeRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
-// No peer can hold a chain of a new room, so there is no need for prepareSend.
-        Room room =
-                context.rooms().createRoom(events.getFirst().sender(), events.getFirst().content());
+    /** Creates a room from {@code events}, which {@link RoomPlan#requireAuthorized} has accepted. */
+    static Room storeRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
+        // No peer can hold a chain of a new room, so there is no need for prepareSend.
+        Room room = context.rooms()
+                .createRoom(events.getFirst().sender(), events.getFirst().content());
         context.gateway().getRecovery().recordAuthoredEvent(room, room.getEvent(0));
         events.subList(1, events.size()).forEach(event -> memberships.appendInitialEvent(room, event));
-return room;
-}
+        return room;
+    }
 
     /** Applies the checks of {@code PUT /state} that are not authorization rules. */
     private void validateEvent(EventBody event, @Nullable String alias, boolean federated, RoomVersion version) {

@@ -28,17 +28,17 @@ final class InviteeServers {
 
     /** Connects to the servers of {@code userIds} whose release is unknown or may have changed. It never fails. */
     CompletableFuture<Void> probeServers(Collection<String> userIds) {
-return probePeers(streamPeers(userIds));
-}
+        return probePeers(streamPeers(userIds));
+    }
 
-CompletableFuture<Void> probeNamedServers(Set<String> serverNames) {
-return probePeers(context.gateway().getPeerStatuses().stream().filter(peer -> serverNames.contains(peer.name())));
-}
+    CompletableFuture<Void> probeNamedServers(Set<String> serverNames) {
+        return probePeers(
+                context.gateway().getPeerStatuses().stream().filter(peer -> serverNames.contains(peer.name())));
+    }
 
-private CompletableFuture<Void> probePeers(Stream<PeerStatus> peers) {
+    private CompletableFuture<Void> probePeers(Stream<PeerStatus> peers) {
         // Any query serves, because a peer's Hello precedes its response.
-        CompletableFuture<Void> probes = CompletableFuture.allOf(peers
-                        .filter(peer -> peer.unreachableSinceMillis() < 0
+        CompletableFuture<Void> probes = CompletableFuture.allOf(peers.filter(peer -> peer.unreachableSinceMillis() < 0
                                 && (!peer.releaseKnown()
                                         || (!peer.missingRoomVersions().isEmpty() && !peer.connected())))
                         .limit(MAX_PROBES_PER_REQUEST)

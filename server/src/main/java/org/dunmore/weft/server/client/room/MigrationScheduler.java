@@ -1,27 +1,27 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.Optional;
-import org.dunmore.weft.server.client.common.ClientErrors;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import org.dunmore.weft.server.http.MatrixException;
-import org.dunmore.weft.core.event.RoomId;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
-import org.dunmore.weft.federation.recovery.RecoveryGate;
-import org.dunmore.weft.core.state.StateGraph;
-import org.slf4j.Logger;
 import java.util.HashMap;
-import java.util.Set;
 import java.util.HashSet;
-import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.RemoteFailureException;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
-import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link RoomMigration} for each tombstone: at the start, after each change that can affect it, and after a failure. The
@@ -78,13 +78,17 @@ final class MigrationScheduler {
             }
         });
         context.rooms().getRooms().stream()
-                .filter(room -> !room.getStateGraph().listEventsOfKey(UpgradeLinks.TOMBSTONE_TYPE, "").isEmpty())
+                .filter(room -> !room.getStateGraph()
+                        .listEventsOfKey(UpgradeLinks.TOMBSTONE_TYPE, "")
+                        .isEmpty())
                 .forEach(room -> scheduleCheck(room.getId()));
     }
 
     /** Completes when the migration of {@code roomId} to {@code successorId} has run once more. */
     CompletableFuture<Void> runMigration(RoomId roomId, RoomId successorId) {
-        Job job = jobsByRoom.computeIfAbsent(roomId, _ -> new HashMap<>()).computeIfAbsent(successorId, _ -> new Job(roomId, successorId));
+        Job job = jobsByRoom
+                .computeIfAbsent(roomId, _ -> new HashMap<>())
+                .computeIfAbsent(successorId, _ -> new Job(roomId, successorId));
         job.requestRun();
         return job.nextRun;
     }
@@ -108,7 +112,8 @@ final class MigrationScheduler {
         if (room == null) {
             return;
         }
-        Set<RoomId> successorIds = successorIdsByFirstRoom.computeIfAbsent(links.findFirstRoom(room).getId(), _ -> new HashSet<>());
+        Set<RoomId> successorIds = successorIdsByFirstRoom.computeIfAbsent(
+                links.findFirstRoom(room).getId(), _ -> new HashSet<>());
         for (UpgradeLinks.Tombstone tombstone : links.listTombstones(room)) {
             if (successorIds.size() < UpgradeLinks.MAX_LINK_COUNT || successorIds.contains(tombstone.successorId())) {
                 successorIds.add(tombstone.successorId());
@@ -150,10 +155,13 @@ final class MigrationScheduler {
             }
             CompletableFuture<Void> run = nextRun;
             nextRun = new CompletableFuture<>();
-            var _ = services.rooms().prepareRoom(roomId).thenCompose(this::migrateRoom).whenComplete((_, failure) -> {
-                finishRun(failure);
-                run.complete(null);
-            });
+            var _ = services.rooms()
+                    .prepareRoom(roomId)
+                    .thenCompose(this::migrateRoom)
+                    .whenComplete((_, failure) -> {
+                        finishRun(failure);
+                        run.complete(null);
+                    });
         }
 
         private CompletableFuture<Void> migrateRoom(Room room) {
@@ -166,20 +174,28 @@ final class MigrationScheduler {
             if (migration.isEmpty()) {
                 return CompletableFuture.completedFuture(null);
             }
-            tombstones.stream().map(UpgradeLinks.Tombstone::successorId).filter(id -> context.rooms().findRoom(id) == null).forEach(this::watchRoom);
+            tombstones.stream()
+                    .map(UpgradeLinks.Tombstone::successorId)
+                    .filter(id -> context.rooms().findRoom(id) == null)
+                    .forEach(this::watchRoom);
             if (!migration.get().listWaitingMembers().isEmpty()) {
                 watchRoom(successorId);
             }
             RecoveryGate recovery = context.gateway().getRecovery();
             if (!context.commitGate().isStorageAvailable()
-                    || Stream.of(roomId, successorId).anyMatch(id -> !recovery.isReady(id) || (context.rooms().findRoom(id) != null && recovery.isRecovering(id)))) {
-                return CompletableFuture.failedFuture(new RemoteFailureException(RemoteFailureException.Reason.UNREACHABLE, "the disk is full, or " + roomId + " is being recovered"));
+                    || Stream.of(roomId, successorId)
+                            .anyMatch(id -> !recovery.isReady(id)
+                                    || (context.rooms().findRoom(id) != null && recovery.isRecovering(id)))) {
+                return CompletableFuture.failedFuture(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE,
+                        "the disk is full, or " + roomId + " is being recovered"));
             }
             return runSteps(migration.get());
         }
 
         private CompletableFuture<Void> runSteps(RoomMigration migration) {
-            CompletableFuture<Void> move = migration.copySnapshot().thenCompose(_ -> migration.moveMembers(failureCount));
+            CompletableFuture<Void> move =
+                    migration.copySnapshot().thenCompose(_ -> migration.moveMembers(failureCount));
             // One member's failed join must not delay a ban.
             return move.exceptionally(_ -> null)
                     .thenRun(migration::moveAddresses)
@@ -200,7 +216,10 @@ final class MigrationScheduler {
         private void watchRoom(RoomId watchedId) {
             Room room = context.rooms().findRoom(watchedId);
             int frontier = room == null ? StateGraph.EMPTY_FRONTIER : room.getCurrentFrontier();
-            watchesByRoom.computeIfAbsent(watchedId, _ -> new Watch(frontier, new HashSet<>())).jobs.add(this);
+            watchesByRoom
+                    .computeIfAbsent(watchedId, _ -> new Watch(frontier, new HashSet<>()))
+                    .jobs
+                    .add(this);
         }
 
         private void finishRun(@Nullable Throwable failure) {
@@ -212,8 +231,11 @@ final class MigrationScheduler {
                 } else if (failureCount == 1) {
                     LOG.info("the migration of {} to {} will be retried: {}", roomId, successorId, cause.getMessage());
                 }
-                boolean isRefused = cause instanceof MatrixException error && error.getErrorCode().equals("M_FORBIDDEN");
-                long delayMillis = (long) Math.min(Math.scalb((double) MIN_INTERVAL_MILLIS, failureCount), isRefused ? (double) MAX_REFUSED_RETRY_MILLIS : (double) MAX_RETRY_MILLIS);
+                boolean isRefused = cause instanceof MatrixException error
+                        && error.getErrorCode().equals("M_FORBIDDEN");
+                long delayMillis = (long) Math.min(
+                        Math.scalb((double) MIN_INTERVAL_MILLIS, failureCount),
+                        isRefused ? (double) MAX_REFUSED_RETRY_MILLIS : (double) MAX_RETRY_MILLIS);
                 retryTimer = context.eventLoop().schedule(this::requestRun, delayMillis, TimeUnit.MILLISECONDS);
             }
             var _ = context.eventLoop().schedule(this::endInterval, MIN_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -92,11 +92,14 @@ public final class RoomDirectory {
     }
 
     /** Lists {@code successorId} in place of {@code roomId}, if that is listed. */
-void moveEntry(RoomId roomId, RoomId successorId) {
-if (publishedRooms.isPublished(roomId)) { setPublished(roomId, false); setPublished(successorId, true); }
-}
+    void moveEntry(RoomId roomId, RoomId successorId) {
+        if (publishedRooms.isPublished(roomId)) {
+            setPublished(roomId, false);
+            setPublished(successorId, true);
+        }
+    }
 
-void setPublished(RoomId roomId, boolean isPublished) {
+    void setPublished(RoomId roomId, boolean isPublished) {
         publishedRooms.setPublished(roomId, isPublished);
     }
 

@@ -1,30 +1,31 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.client.common.ClientErrors;
-import org.dunmore.weft.server.client.common.JsonTable;
-import org.dunmore.weft.core.event.Identifiers;
-import java.util.Objects;
-import org.dunmore.weft.server.http.MatrixException;
-import org.dunmore.weft.server.client.common.JsonFields;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.UnauthorizedException;
-import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.util.Collections;
-import org.dunmore.weft.core.auth.Membership;
-import org.slf4j.LoggerFactory;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.server.ServerContext;
 import java.util.ArrayList;
-import org.dunmore.weft.server.client.common.SlicedLoop;
-import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
 /** This server's part of a room upgrade: it moves the local members and addresses, and copies state. Every step is idempotent. */
 final class RoomMigration {
     private static final Logger LOG = LoggerFactory.getLogger(RoomMigration.class);
@@ -48,22 +49,31 @@ final class RoomMigration {
         context = services.context();
         successorId = tombstone.successorId();
         finishedSteps = new JsonTable(context.store(), Table.UPGRADE_STEPS);
-        upgraderIds = links.listTombstones(room).stream().map(listed -> listed.event().getSender()).distinct().toList();
+        upgraderIds = links.listTombstones(room).stream()
+                .map(listed -> listed.event().getSender())
+                .distinct()
+                .toList();
     }
 
     /** Returns the local members of the old room that have yet to be moved. */
     List<String> listWaitingMembers() {
-        return services.listLocalMembers(room).stream().filter(userId -> !isFinished(userId)).toList();
+        return services.listLocalMembers(room).stream()
+                .filter(userId -> !isFinished(userId))
+                .toList();
     }
 
     /** Copies the state that the upgrade saw, if a local user has created the replacement. */
     CompletableFuture<Void> copySnapshot() {
         Room successor = findSuccessor();
-        if (successor == null || !UpgradeLinks.isPredecessor(room, successor) || isFinished(SNAPSHOT_STEP) || !isLocalMember(successor, tombstone.getSender())) {
+        if (successor == null
+                || !UpgradeLinks.isPredecessor(room, successor)
+                || isFinished(SNAPSHOT_STEP)
+                || !isLocalMember(successor, tombstone.getSender())) {
             return CompletableFuture.completedFuture(null);
         }
         StateCopier copier = new StateCopier(links, room, successor, tombstone);
-        return SlicedLoop.runSteps(context, copier.listSnapshot(), event -> copyEvent(copier, event, tombstone.getSender()))
+        return SlicedLoop.runSteps(
+                        context, copier.listSnapshot(), event -> copyEvent(copier, event, tombstone.getSender()))
                 .thenRun(() -> markFinished(SNAPSHOT_STEP));
     }
 
@@ -75,13 +85,18 @@ final class RoomMigration {
     CompletableFuture<Void> moveMembers(int attemptCount) {
         List<String> userIds = new ArrayList<>(listWaitingMembers());
         Collections.rotate(userIds, attemptCount);
-        userIds.sort(Comparator.comparing(userId -> services.memberships().findRemoteInvite(userId, successorId).isEmpty()));
+        userIds.sort(Comparator.comparing(userId ->
+                services.memberships().findRemoteInvite(userId, successorId).isEmpty()));
         return SlicedLoop.runSteps(context, userIds, this::moveMember);
     }
 
     private CompletableFuture<Void> moveMember(String userId) {
         Room held = context.rooms().findRoom(successorId);
-        if (held != null && (!links.isReplacement(room, held) || (held.getServers().isJoined(context.serverName()) && !isAdmitted(held, userId) && !hasLeft(held, userId)))) {
+        if (held != null
+                && (!links.isReplacement(room, held)
+                        || (held.getServers().isJoined(context.serverName())
+                                && !isAdmitted(held, userId)
+                                && !hasLeft(held, userId)))) {
             return CompletableFuture.completedFuture(null);
         }
         return services.memberships()
@@ -89,7 +104,9 @@ final class RoomMigration {
                 .thenAccept(successor -> {
                     if (hasLeft(successor, userId)) {
                         markFinished(userId);
-                    } else if (links.isReplacement(room, successor) && RoomAccess.isJoined(room, userId) && isAdmitted(successor, userId)) {
+                    } else if (links.isReplacement(room, successor)
+                            && RoomAccess.isJoined(room, userId)
+                            && isAdmitted(successor, userId)) {
                         ClientErrors.requireStorage(context);
                         services.memberships().joinRoom(successor, userId, null);
                         services.settings().copyRoomSettings(userId, room.getId(), successorId);
@@ -100,13 +117,17 @@ final class RoomMigration {
 
     private static boolean isAdmitted(Room successor, String userId) {
         Membership membership = successor.getCurrentState().getMembership(userId);
-        return membership == Membership.JOIN || membership == Membership.INVITE
-                || (membership == Membership.NONE && successor.getCurrentState().getJoinRule().equals("public"));
+        return membership == Membership.JOIN
+                || membership == Membership.INVITE
+                || (membership == Membership.NONE
+                        && successor.getCurrentState().getJoinRule().equals("public"));
     }
 
     private static boolean hasLeft(Room successor, String userId) {
         StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null && member.getMembership() == Membership.LEAVE && member.getSender().equals(userId);
+        return member != null
+                && member.getMembership() == Membership.LEAVE
+                && member.getSender().equals(userId);
     }
 
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */
@@ -126,11 +147,16 @@ final class RoomMigration {
             return CompletableFuture.completedFuture(null);
         }
         StateCopier copier = new StateCopier(links, room, successor, tombstone);
-        return SlicedLoop.runSteps(context, copier.listLateChanges(), event -> Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
-                .filter(userId -> isLocalMember(successor, userId) && !isFinished(event.getId().toString()))
-                .findFirst()
-                .map(authorId -> copyEvent(copier, event, authorId).thenRun(() -> markFinished(event.getId().toString())))
-                .orElseGet(() -> CompletableFuture.completedFuture(null)));
+        return SlicedLoop.runSteps(
+                context,
+                copier.listLateChanges(),
+                event -> Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
+                        .filter(userId -> isLocalMember(successor, userId)
+                                && !isFinished(event.getId().toString()))
+                        .findFirst()
+                        .map(authorId -> copyEvent(copier, event, authorId)
+                                .thenRun(() -> markFinished(event.getId().toString())))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
     private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
@@ -173,10 +199,12 @@ final class RoomMigration {
                 .thenCompose(_ -> redirectRoom(room.getId(), successorId, remainingId));
     }
 
-    private CompletableFuture<Void> redirectRoom(RoomId roomId, @Nullable RoomId expectedSuccessorId, RoomId newSuccessorId) {
+    private CompletableFuture<Void> redirectRoom(
+            RoomId roomId, @Nullable RoomId expectedSuccessorId, RoomId newSuccessorId) {
         return services.rooms().prepareRoom(roomId).thenAccept(redirected -> {
             if (Objects.equals(links.findSuccessorId(redirected), expectedSuccessorId)) {
-                services.findLocalUpgrader(redirected).ifPresent(userId -> services.closeRoom(redirected, userId, newSuccessorId));
+                services.findLocalUpgrader(redirected)
+                        .ifPresent(userId -> services.closeRoom(redirected, userId, newSuccessorId));
             }
         });
     }
@@ -184,7 +212,11 @@ final class RoomMigration {
     /** Returns the replacement if this server is in it. */
     private @Nullable Room findSuccessor() {
         Room successor = context.rooms().findRoom(successorId);
-        return successor != null && successor.getServers().isJoined(context.serverName()) && links.isReplacement(room, successor) ? successor : null;
+        return successor != null
+                        && successor.getServers().isJoined(context.serverName())
+                        && links.isReplacement(room, successor)
+                ? successor
+                : null;
     }
 
     private boolean isLocalMember(Room successor, String userId) {

@@ -111,7 +111,9 @@ final class RoomPlan {
         String version = request.getString(
                 "room_version",
                 Objects.requireNonNullElse(contentVersion, defaultVersion).getIdentifier());
-        content.object().put("room_version", parseVersion("room_version", version).getIdentifier()).remove("creator");
+        content.object()
+                .put("room_version", parseVersion("room_version", version).getIdentifier())
+                .remove("creator");
         creators.addAll(content.getStrings("additional_creators"));
         creators.addAll(trustedInvitees);
         if (!creators.isEmpty()) {
@@ -123,12 +125,17 @@ final class RoomPlan {
     }
 
     static RoomVersion parseVersion(String parameterName, String identifier) {
-RoomVersion version = RoomVersion.findVersion(identifier);
-if (version == null) { throw new MatrixException(400, "M_UNSUPPORTED_ROOM_VERSION", parameterName + " must be one of " + RoomVersion.listIdentifiers()); }
-return version;
-}
+        RoomVersion version = RoomVersion.findVersion(identifier);
+        if (version == null) {
+            throw new MatrixException(
+                    400,
+                    "M_UNSUPPORTED_ROOM_VERSION",
+                    parameterName + " must be one of " + RoomVersion.listIdentifiers());
+        }
+        return version;
+    }
 
-private void addPowerLevels(String preset) {
+    private void addPowerLevels(String preset) {
         ObjectNode content = requireNonNull(Json.parseObject(DEFAULT_POWER_LEVELS));
         if (preset.equals(PUBLIC_PRESET)) {
             content.put("invite", 50);

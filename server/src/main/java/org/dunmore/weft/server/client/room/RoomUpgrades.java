@@ -1,37 +1,38 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.Optional;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.server.client.common.ClientErrors;
-import org.dunmore.weft.core.auth.RoomVersion;
-import org.dunmore.weft.core.event.Identifiers;
-import java.util.stream.Collectors;
-import org.dunmore.weft.server.http.MatrixException;
-import org.dunmore.weft.server.client.common.JsonFields;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.graph.UnauthorizedException;
-import org.dunmore.weft.core.event.RoomId;
-import java.util.concurrent.CompletableFuture;
-import org.dunmore.weft.server.client.account.SessionRouter;
-import org.dunmore.weft.server.http.Response;
-import java.util.function.Function;
-import tools.jackson.databind.JsonNode;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ArrayNode;
-import org.dunmore.weft.federation.peer.PeerStatus;
 import java.util.Comparator;
-import java.util.Set;
-import org.dunmore.weft.core.auth.Membership;
-import org.slf4j.LoggerFactory;
-import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.auth.PowerLevels;
-import org.dunmore.weft.server.client.common.LevelDocument;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.LevelDocument;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Replaces a room with one of another version (docs/upgrades.md). */
 public final class RoomUpgrades {
     public static final String OUTDATED_SERVERS = "org.dunmore.weft.outdated_servers";
@@ -55,10 +56,18 @@ public final class RoomUpgrades {
     }
 
     /** What an upgrade reads and changes on this server. */
-    public record Services(ServerContext context, RoomAccess rooms, Memberships memberships, Aliases aliases, RoomDirectory directory, SettingsCopier settings) {
+    public record Services(
+            ServerContext context,
+            RoomAccess rooms,
+            Memberships memberships,
+            Aliases aliases,
+            RoomDirectory directory,
+            SettingsCopier settings) {
         List<String> listLocalMembers(Room room) {
-            return room.getCurrentState()
-                    .listEvents(event -> event.getMembership() == Membership.JOIN && Identifiers.isUserOfServer(event.getStateKey(), context.serverName()))
+            return room
+                    .getCurrentState()
+                    .listEvents(event -> event.getMembership() == Membership.JOIN
+                            && Identifiers.isUserOfServer(event.getStateKey(), context.serverName()))
                     .stream()
                     .map(StateEvent::getStateKey)
                     .filter(userId -> RoomAccess.isJoined(room, userId))
@@ -74,8 +83,14 @@ public final class RoomUpgrades {
 
         /** Writes the tombstone and raises the level for messages. A higher level for invites or redactions would cancel concurrent ones. */
         void closeRoom(Room room, String userId, RoomId successorId) {
-            rooms.authorEvent(room, userId, UpgradeLinks.TOMBSTONE_TYPE, "",
-                    JsonFields.createObject().put("body", "This room has been replaced").put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString()));
+            rooms.authorEvent(
+                    room,
+                    userId,
+                    UpgradeLinks.TOMBSTONE_TYPE,
+                    "",
+                    JsonFields.createObject()
+                            .put("body", "This room has been replaced")
+                            .put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString()));
             PowerLevels levels = room.getCurrentState().getPowerLevels();
             ObjectNode content = LevelDocument.readContent(room, room.getCurrentState());
             long closedLevel = Math.max(MIN_CLOSED_LEVEL, levels.getDefaultUserLevel() + 1);
@@ -83,7 +98,8 @@ public final class RoomUpgrades {
                 return;
             }
             content.put("events_default", closedLevel).remove(StateCopier.COPY_OF);
-            content.withObjectProperty(LevelDocument.EVENTS).put(EventTypes.REDACTION, levels.getRequiredLevel(EventTypes.REDACTION, false));
+            content.withObjectProperty(LevelDocument.EVENTS)
+                    .put(EventTypes.REDACTION, levels.getRequiredLevel(EventTypes.REDACTION, false));
             authorIfPermitted(room, userId, EventTypes.POWER_LEVELS, "", content);
         }
 
@@ -91,7 +107,8 @@ public final class RoomUpgrades {
             try {
                 rooms.authorEvent(room, userId, type, stateKey, content);
             } catch (UnauthorizedException | MatrixException e) {
-                LoggerFactory.getLogger(RoomUpgrades.class).info("wrote no {} in the upgraded room {}: {}", type, room.getId(), e.getMessage());
+                LoggerFactory.getLogger(RoomUpgrades.class)
+                        .info("wrote no {} in the upgraded room {}: {}", type, room.getId(), e.getMessage());
             }
         }
     }
@@ -112,15 +129,21 @@ public final class RoomUpgrades {
             creators.forEach(userId -> JsonFields.requireUserId("each element of additional_creators", userId));
             Room room = services.rooms().getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
             return upgradeRoom(room, session.userId(), version, creators, () -> {
-                routes.requireValidToken(session.tokenHash());
-                routes.admitBulkEvents(session, Math.min(room.getCurrentState().size(), MAX_CHARGED_EVENTS));
-            }).thenApply(Response::fromJson);
+                        routes.requireValidToken(session.tokenHash());
+                        routes.admitBulkEvents(
+                                session, Math.min(room.getCurrentState().size(), MAX_CHARGED_EVENTS));
+                    })
+                    .thenApply(Response::fromJson);
         });
-        routes.getRouter().addAsyncRoute("GET", "/_weft/client/v1/rooms/{roomId}/upgrade", routes.wrapHandler((request, session) -> {
-            Room room = services.rooms().getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
-            requireUpgradeRight(room, session.userId());
-            return checkServers(room, parseOptionalVersion(request.findQueryParameter("new_version"))).thenApply(Response::fromJson);
-        }));
+        routes.getRouter()
+                .addAsyncRoute(
+                        "GET", "/_weft/client/v1/rooms/{roomId}/upgrade", routes.wrapHandler((request, session) -> {
+                            Room room =
+                                    services.rooms().getJoinedRoom(RoomAccess.parseRoomId(request), session.userId());
+                            requireUpgradeRight(room, session.userId());
+                            return checkServers(room, parseOptionalVersion(request.findQueryParameter("new_version")))
+                                    .thenApply(Response::fromJson);
+                        }));
     }
 
     /** Upgrades {@code room} in the name of its highest local member, and keeps its creators. docs/admin-api.md defines {@code options}. */
@@ -128,71 +151,105 @@ public final class RoomUpgrades {
         RoomVersion version = parseOptionalVersion(options.findString("new_version"));
         boolean isDryRun = options.getBoolean("dry_run", false);
         boolean isForced = options.getBoolean("force", false);
-        String userId = services.findLocalUpgrader(room).orElseThrow(() -> MatrixException.createForbiddenError(
-                "no member of " + room.getId() + " on this server may send m.room.tombstone; its creators are " + listCreators(room)));
-        return checkServers(room, version).thenCompose(report -> {
-            if (isDryRun) {
-                return CompletableFuture.completedFuture(report);
-            }
-            if (!isForced && links.findSuccessorId(room) == null) {
-                if (room.getStateGraph().getRoomVersion() == version) {
-                    throw MatrixException.createInvalidParameterError("the room already has the version " + version.getIdentifier() + "; use force to replace it anyway");
-                }
-                if (!report.path(OUTDATED_SERVERS).isEmpty()) {
-                    throw new MatrixException(400, "M_UNSUPPORTED_ROOM_VERSION", "the member servers " + report.path(OUTDATED_SERVERS) + " lack the room version "
-                            + version.getIdentifier() + "; upgrade them first, or use force to move their users only after that");
-                }
-            }
-            return replaceRoom(room, userId, version, listCreators(room), report, () -> {});
-        }).thenApply(report -> report.put("user_id", userId));
+        String userId = services.findLocalUpgrader(room)
+                .orElseThrow(() -> MatrixException.createForbiddenError("no member of " + room.getId()
+                        + " on this server may send m.room.tombstone; its creators are " + listCreators(room)));
+        return checkServers(room, version)
+                .thenCompose(report -> {
+                    if (isDryRun) {
+                        return CompletableFuture.completedFuture(report);
+                    }
+                    if (!isForced && links.findSuccessorId(room) == null) {
+                        if (room.getStateGraph().getRoomVersion() == version) {
+                            throw MatrixException.createInvalidParameterError("the room already has the version "
+                                    + version.getIdentifier() + "; use force to replace it anyway");
+                        }
+                        if (!report.path(OUTDATED_SERVERS).isEmpty()) {
+                            throw new MatrixException(
+                                    400,
+                                    "M_UNSUPPORTED_ROOM_VERSION",
+                                    "the member servers " + report.path(OUTDATED_SERVERS) + " lack the room version "
+                                            + version.getIdentifier()
+                                            + "; upgrade them first, or use force to move their users only after that");
+                        }
+                    }
+                    return replaceRoom(room, userId, version, listCreators(room), report, () -> {});
+                })
+                .thenApply(report -> report.put("user_id", userId));
     }
 
-    private CompletableFuture<ObjectNode> upgradeRoom(Room room, String userId, RoomVersion version, List<String> creators, Runnable admissionCheck) {
+    private CompletableFuture<ObjectNode> upgradeRoom(
+            Room room, String userId, RoomVersion version, List<String> creators, Runnable admissionCheck) {
         requireUpgradeRight(room, userId);
-        return checkServers(room, version).thenCompose(report -> replaceRoom(room, userId, version, creators, report, admissionCheck));
+        return checkServers(room, version)
+                .thenCompose(report -> replaceRoom(room, userId, version, creators, report, admissionCheck));
     }
 
     /** A room that is already replaced keeps its replacement, so that a client can repeat a request whose response was lost. */
-    private CompletableFuture<ObjectNode> replaceRoom(Room room, String userId, RoomVersion version, List<String> creators, ObjectNode report, Runnable admissionCheck) {
+    private CompletableFuture<ObjectNode> replaceRoom(
+            Room room,
+            String userId,
+            RoomVersion version,
+            List<String> creators,
+            ObjectNode report,
+            Runnable admissionCheck) {
         return services.rooms().prepareRoom(room.getId()).thenCompose(_ -> {
             requireUpgradeRight(services.rooms().getJoinedRoom(room.getId(), userId), userId);
             RoomId existingId = links.findSuccessorId(room);
             if (existingId != null) {
-                return CompletableFuture.completedFuture(report.put(UpgradeLinks.REPLACEMENT_ROOM, requireVersion(existingId, version).toString()));
+                return CompletableFuture.completedFuture(report.put(
+                        UpgradeLinks.REPLACEMENT_ROOM,
+                        requireVersion(existingId, version).toString()));
             }
             ClientErrors.requireStorage(context);
             admissionCheck.run();
             // The new room and the tombstone commit together. The migration does the rest, also after a restart.
-            RoomId successorId = createSuccessor(room, userId, version, creators).getId();
+            RoomId successorId =
+                    createSuccessor(room, userId, version, creators).getId();
             announceOutdatedServers(room, userId, report.path(OUTDATED_SERVERS));
             services.closeRoom(room, userId, successorId);
-            return scheduler.runMigration(room.getId(), successorId).thenApply(_ -> report.put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString()));
+            return scheduler
+                    .runMigration(room.getId(), successorId)
+                    .thenApply(_ -> report.put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString()));
         });
     }
 
     private RoomId requireVersion(RoomId successorId, RoomVersion version) {
         Room successor = context.rooms().findRoom(successorId);
         if (successor != null && successor.getStateGraph().getRoomVersion() != version) {
-            throw new MatrixException(400, "M_BAD_STATE", "the room is already replaced by " + successorId + "; upgrade that room");
+            throw new MatrixException(
+                    400, "M_BAD_STATE", "the room is already replaced by " + successorId + "; upgrade that room");
         }
         return successorId;
     }
 
     private Room createSuccessor(Room room, String userId, RoomVersion version, List<String> creators) {
-        ObjectNode create = RoomAccess.getStateContent(room, EventTypes.CREATE, "").remove(List.of("creator", ADDITIONAL_CREATORS));
-        create.put("room_version", version.getIdentifier()).putObject("predecessor").put("room_id", room.getId().toString());
-        creators.stream().distinct().filter(creator -> !creator.equals(userId)).forEach(creator -> create.withArrayProperty(ADDITIONAL_CREATORS).add(creator));
+        ObjectNode create =
+                RoomAccess.getStateContent(room, EventTypes.CREATE, "").remove(List.of("creator", ADDITIONAL_CREATORS));
+        create.put("room_version", version.getIdentifier())
+                .putObject("predecessor")
+                .put("room_id", room.getId().toString());
+        creators.stream()
+                .distinct()
+                .filter(creator -> !creator.equals(userId))
+                .forEach(
+                        creator -> create.withArrayProperty(ADDITIONAL_CREATORS).add(creator));
 
         ObjectNode levels = LevelDocument.readContent(room, room.getCurrentState());
         ObjectNode users = levels.withObjectProperty(LevelDocument.USERS);
-        long highestLevel = users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
-        listCreators(room)                .forEach(creator -> users.put(creator, highestLevel));
+        long highestLevel =
+                users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
+        listCreators(room).forEach(creator -> users.put(creator, highestLevel));
         users.remove(creators).remove(userId);
         levels.put(StateCopier.COPY_OF, room.getId().createEventId().toString());
 
         List<EventBody> events = List.of(
                 RoomAccess.createBody(userId, EventTypes.CREATE, "", create),
-                RoomAccess.createBody(userId, EventTypes.MEMBER, userId, services.memberships().createContent(userId, Membership.JOIN)),
+                RoomAccess.createBody(
+                        userId,
+                        EventTypes.MEMBER,
+                        userId,
+                        services.memberships().createContent(userId, Membership.JOIN)),
                 RoomAccess.createBody(userId, EventTypes.POWER_LEVELS, "", levels));
         RoomPlan.requireAuthorized(events);
         return CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
@@ -201,9 +258,18 @@ public final class RoomUpgrades {
     /** The clients of those servers may ignore tombstones, and no Matrix client shows the response's list. */
     private void announceOutdatedServers(Room room, String userId, JsonNode serverNames) {
         if (!serverNames.isEmpty()) {
-            String text = "This room continues in a new room. The members on these servers will be moved there when their server is upgraded: "
-                    + serverNames.valueStream().map(JsonNode::stringValue).collect(Collectors.joining(", "));
-            services.authorIfPermitted(room, userId, EventTypes.MESSAGE, null, JsonFields.createObject().put("msgtype", "m.notice").put("body", text));
+            String text =
+                    "This room continues in a new room. The members on these servers will be moved there when their server is upgraded: "
+                            + serverNames
+                                    .valueStream()
+                                    .map(JsonNode::stringValue)
+                                    .collect(Collectors.joining(", "));
+            services.authorIfPermitted(
+                    room,
+                    userId,
+                    EventTypes.MESSAGE,
+                    null,
+                    JsonFields.createObject().put("msgtype", "m.notice").put("body", text));
         }
     }
 
@@ -211,26 +277,34 @@ public final class RoomUpgrades {
     private CompletableFuture<ObjectNode> checkServers(Room room, RoomVersion version) {
         Set<String> serverNames = new TreeSet<>(room.getServers().getJoinedServers());
         serverNames.remove(context.serverName());
-        return services.memberships().inviteeServers.probeNamedServers(serverNames).thenApply(_ -> {
-            ObjectNode report = JsonFields.createObject().put("new_version", version.getIdentifier());
-            ArrayNode outdatedNames = report.putArray(OUTDATED_SERVERS);
-            for (PeerStatus peer : context.gateway().getPeerStatuses()) {
-                if (peer.releaseKnown() && serverNames.remove(peer.name()) && peer.missingRoomVersions().contains(version)) {
-                    outdatedNames.add(peer.name());
-                }
-            }
-            serverNames.forEach(report.putArray(UNCHECKED_SERVERS)::add);
-            return report;
-        });
+        return services.memberships()
+                .inviteeServers
+                .probeNamedServers(serverNames)
+                .thenApply(_ -> {
+                    ObjectNode report = JsonFields.createObject().put("new_version", version.getIdentifier());
+                    ArrayNode outdatedNames = report.putArray(OUTDATED_SERVERS);
+                    for (PeerStatus peer : context.gateway().getPeerStatuses()) {
+                        if (peer.releaseKnown()
+                                && serverNames.remove(peer.name())
+                                && peer.missingRoomVersions().contains(version)) {
+                            outdatedNames.add(peer.name());
+                        }
+                    }
+                    serverNames.forEach(report.putArray(UNCHECKED_SERVERS)::add);
+                    return report;
+                });
     }
 
     private RoomVersion parseOptionalVersion(@Nullable String identifier) {
-        return identifier == null ? context.config().client().defaultRoomVersion() : RoomPlan.parseVersion("new_version", identifier);
+        return identifier == null
+                ? context.config().client().defaultRoomVersion()
+                : RoomPlan.parseVersion("new_version", identifier);
     }
 
     private static void requireUpgradeRight(Room room, String userId) {
         if (!UpgradeLinks.mayUpgrade(room, userId)) {
-            throw MatrixException.createForbiddenError("the user's power level is below the level that m.room.tombstone requires");
+            throw MatrixException.createForbiddenError(
+                    "the user's power level is below the level that m.room.tombstone requires");
         }
     }
 

@@ -120,9 +120,9 @@ public final class SendEndpoints {
                 .thenApply(room -> {
                     routes.requireValidToken(session.tokenHash());
                     JsonFields content = JsonFields.parseBody(request);
-// A client that edits the content of a copy returns this property too.
-content.object().remove(StateCopier.COPY_OF);
-if (type.equals(EventTypes.POWER_LEVELS)) {
+                    // A client that edits the content of a copy returns this property too.
+                    content.object().remove(StateCopier.COPY_OF);
+                    if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);
                     } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {

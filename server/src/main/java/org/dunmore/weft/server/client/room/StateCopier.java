@@ -1,27 +1,29 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.view.Seals;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
-import org.dunmore.weft.server.client.common.JsonFields;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.server.client.common.LevelDocument;
+import java.util.Set;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
-import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.state.RoomState;
-import java.util.Comparator;
-import java.util.Set;
-import org.dunmore.weft.core.auth.StateChange;
-import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.graph.Room;
-import java.util.ArrayList;
-import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.view.Seals;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.LevelDocument;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.state.StateEvent;
-import static java.util.Objects.requireNonNull;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Computes the events that repeat an upgraded room's state in its replacement (docs/upgrades.md). Each copy names its original
  * event, so any server can tell that it exists, also after a loss of data.
@@ -30,7 +32,11 @@ final class StateCopier {
     static final String COPY_OF = "org.dunmore.weft.copy_of";
 
     private static final Set<String> EXCLUDED_TYPES = Set.of(
-            EventTypes.CREATE, EventTypes.POWER_LEVELS, EventTypes.THIRD_PARTY_INVITE, EventTypes.REDACTION, UpgradeLinks.TOMBSTONE_TYPE);
+            EventTypes.CREATE,
+            EventTypes.POWER_LEVELS,
+            EventTypes.THIRD_PARTY_INVITE,
+            EventTypes.REDACTION,
+            UpgradeLinks.TOMBSTONE_TYPE);
 
     private final UpgradeLinks links;
     private final Room source;
@@ -45,15 +51,20 @@ final class StateCopier {
         this.source = source;
         this.target = target;
         tombstones = links.listTombstones(source);
-        snapshotFrontier = UpgradeLinks.isPredecessor(source, target) ? tombstone.getFrontierBefore() : StateGraph.EMPTY_FRONTIER;
+        snapshotFrontier =
+                UpgradeLinks.isPredecessor(source, target) ? tombstone.getFrontierBefore() : StateGraph.EMPTY_FRONTIER;
     }
 
     /** Returns the state that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
     List<StateEvent> listSnapshot() {
-        return source.getState(snapshotFrontier)
-                .listEvents(event -> !EXCLUDED_TYPES.contains(event.getType()) && event.getMembership() != Membership.LEAVE)
+        return source
+                .getState(snapshotFrontier)
+                .listEvents(
+                        event -> !EXCLUDED_TYPES.contains(event.getType()) && event.getMembership() != Membership.LEAVE)
                 .stream()
-                .sorted(Comparator.comparingInt(event -> Memberships.isPresent(event.getMembership()) ? 2 : event.getType().equals(EventTypes.JOIN_RULES) ? 1 : 0))
+                .sorted(Comparator.comparingInt(event -> Memberships.isPresent(event.getMembership())
+                        ? 2
+                        : event.getType().equals(EventTypes.JOIN_RULES) ? 1 : 0))
                 .toList();
     }
 
@@ -69,7 +80,9 @@ final class StateCopier {
                 }
             }
         });
-        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream().filter(this::concernsReplacement).forEach(changes::add);
+        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
+                .filter(this::concernsReplacement)
+                .forEach(changes::add);
         changes.removeIf(event -> graph.includesEvent(snapshotFrontier, event));
         changes.sort(Comparator.comparingInt(StateEvent::getPosition));
         return changes;
@@ -84,7 +97,9 @@ final class StateCopier {
     }
 
     private boolean followsTombstone(StateEvent event) {
-        return tombstones.stream().anyMatch(tombstone -> source.getStateGraph().includesEvent(event.getFrontierBefore(), tombstone.event()));
+        return tombstones.stream()
+                .anyMatch(tombstone ->
+                        source.getStateGraph().includesEvent(event.getFrontierBefore(), tombstone.event()));
     }
 
     /** Returns the invite that admitted a joined user, or else that user's first join. Other events are returned unchanged. */
@@ -98,7 +113,8 @@ final class StateCopier {
     }
 
     /** Returns the content of the next event that the replacement needs for {@code event}, under the same key, or null. */
-    @Nullable ObjectNode createCopy(StateEvent event) {
+    @Nullable
+    ObjectNode createCopy(StateEvent event) {
         EventId originalId = Objects.requireNonNullElse(findOriginalId(source, event), event.getId());
         if (snapshotFrontier == StateGraph.EMPTY_FRONTIER && links.isPredecessorEvent(target, originalId)) {
             return null;
@@ -134,7 +150,11 @@ final class StateCopier {
             return null;
         }
         StateEvent current = target.getCurrentState().get(event.getType(), event.getStateKey());
-        return current == null || isCopy(current) || (isSeal && content.path(Seals.SEALED).booleanValue(false)) ? content : null;
+        return current == null
+                        || isCopy(current)
+                        || (isSeal && content.path(Seals.SEALED).booleanValue(false))
+                ? content
+                : null;
     }
 
     private @Nullable ObjectNode createMemberContent(StateEvent event) {
@@ -142,7 +162,9 @@ final class StateCopier {
         if (membership == Membership.NONE) {
             return null;
         }
-        ObjectNode content = membership == event.getMembership() ? links.readContent(source, event).retain("reason", "is_direct") : JsonFields.createObject();
+        ObjectNode content = membership == event.getMembership()
+                ? links.readContent(source, event).retain("reason", "is_direct")
+                : JsonFields.createObject();
         return content.put("membership", membership.getJsonValue());
     }
 
@@ -155,11 +177,16 @@ final class StateCopier {
                 if (copied == Membership.BAN) {
                     yield isInSnapshot(event) ? Membership.NONE : Membership.LEAVE;
                 }
-                yield current == null || (copied == Membership.LEAVE && !isInSnapshot(event)) ? Membership.INVITE : Membership.NONE;
+                yield current == null || (copied == Membership.LEAVE && !isInSnapshot(event))
+                        ? Membership.INVITE
+                        : Membership.NONE;
             }
             case LEAVE -> {
-                boolean isKick = !isOwnMembership(event) && current != null && Memberships.isPresent(current.getMembership());
-                yield isKick || copied == Membership.BAN || copied == Membership.INVITE ? Membership.LEAVE : Membership.NONE;
+                boolean isKick =
+                        !isOwnMembership(event) && current != null && Memberships.isPresent(current.getMembership());
+                yield isKick || copied == Membership.BAN || copied == Membership.INVITE
+                        ? Membership.LEAVE
+                        : Membership.NONE;
             }
             case KNOCK, NONE -> Membership.NONE;
         };
@@ -185,35 +212,45 @@ final class StateCopier {
             return membership == Membership.LEAVE || state.getJoinRule().equals("public");
         }
         StateEvent member = state.get(EventTypes.MEMBER, cause.getSender());
-        if (member != null && !Memberships.isPresent(member.getMembership()) && !isOwnMembership(member) && !isCopy(member)) {
+        if (member != null
+                && !Memberships.isPresent(member.getMembership())
+                && !isOwnMembership(member)
+                && !isCopy(member)) {
             return false;
         }
         PowerLevels levels = state.getPowerLevels();
         long senderLevel = levels.getUserLevel(cause.getSender());
         String stateKey = event.getStateKey();
         return switch (event.getType()) {
-            case EventTypes.MEMBER -> membership == Membership.INVITE
-                    ? senderLevel >= levels.getInviteLevel()
-                    : senderLevel > levels.getUserLevel(stateKey)
-                            && (membership == Membership.BAN || senderLevel >= levels.getKickLevel())
-                            && ((membership == Membership.LEAVE && !isUnban) || senderLevel >= levels.getBanLevel());
-            case EventTypes.SEAL -> senderLevel >= levels.getBanLevel()
-                    && (stateKey.startsWith(StateChange.USER_SEAL_PREFIX)
-                            ? senderLevel > levels.getUserLevel(stateKey.substring(StateChange.USER_SEAL_PREFIX.length()))
-                            : levels.exceedsServer(senderLevel, stateKey.substring(StateChange.SERVER_SEAL_PREFIX.length())));
+            case EventTypes.MEMBER ->
+                membership == Membership.INVITE
+                        ? senderLevel >= levels.getInviteLevel()
+                        : senderLevel > levels.getUserLevel(stateKey)
+                                && (membership == Membership.BAN || senderLevel >= levels.getKickLevel())
+                                && ((membership == Membership.LEAVE && !isUnban)
+                                        || senderLevel >= levels.getBanLevel());
+            case EventTypes.SEAL ->
+                senderLevel >= levels.getBanLevel()
+                        && (stateKey.startsWith(StateChange.USER_SEAL_PREFIX)
+                                ? senderLevel
+                                        > levels.getUserLevel(stateKey.substring(StateChange.USER_SEAL_PREFIX.length()))
+                                : levels.exceedsServer(
+                                        senderLevel, stateKey.substring(StateChange.SERVER_SEAL_PREFIX.length())));
             default -> senderLevel >= levels.getRequiredLevel(event.getType(), true);
         };
     }
 
     /** Returns the latest unban in the lineage of the member event {@code event}, if it ended the ban that the replacement has. */
     private @Nullable StateEvent findUnban(StateEvent event) {
-        EventId banId = findOriginalId(target, requireNonNull(target.getCurrentState().get(EventTypes.MEMBER, event.getStateKey())));
+        EventId banId = findOriginalId(
+                target, requireNonNull(target.getCurrentState().get(EventTypes.MEMBER, event.getStateKey())));
         StateEvent unban = null;
         StateEvent successor = event;
         for (StateEvent replaced = event.getReplacedEvent(); replaced != null; replaced = replaced.getReplacedEvent()) {
             if (replaced.getMembership() == Membership.BAN) {
                 unban = unban == null ? successor : unban;
-                if (Objects.requireNonNullElse(findOriginalId(source, replaced), replaced.getId()).equals(banId)) {
+                if (Objects.requireNonNullElse(findOriginalId(source, replaced), replaced.getId())
+                        .equals(banId)) {
                     return unban;
                 }
             }
@@ -236,9 +273,13 @@ final class StateCopier {
         for (LevelDocument.Entry entry : before.listDifferences(after)) {
             boolean isUser = entry.section().equals(LevelDocument.USERS);
             long absentLevel = isUser ? levels.getDefaultUserLevel() : Long.MIN_VALUE;
-            long oldLevel = isUser ? levels.getUserLevel(entry.name()) : Objects.requireNonNullElse(current.findLevel(entry), absentLevel);
+            long oldLevel = isUser
+                    ? levels.getUserLevel(entry.name())
+                    : Objects.requireNonNullElse(current.findLevel(entry), absentLevel);
             long newLevel = Objects.requireNonNullElse(after.findLevel(entry), absentLevel);
-            boolean isRestriction = isUser || entry.equals(new LevelDocument.Entry("", "users_default")) ? newLevel < oldLevel : newLevel > oldLevel;
+            boolean isRestriction = isUser || entry.equals(new LevelDocument.Entry("", "users_default"))
+                    ? newLevel < oldLevel
+                    : newLevel > oldLevel;
             boolean isPermitted = Math.max(oldLevel, newLevel) <= senderLevel
                     && oldLevel != PowerLevels.INFINITE
                     && (!isUser || oldLevel < senderLevel || entry.name().equals(event.getSender()));
@@ -254,7 +295,9 @@ final class StateCopier {
     }
 
     private static @Nullable EventId findOriginalId(Room room, StateEvent event) {
-        return isOwnMembership(event) ? null : Contents.findEventId(room.getEvent(event.getPosition()).getBody(), COPY_OF);
+        return isOwnMembership(event)
+                ? null
+                : Contents.findEventId(room.getEvent(event.getPosition()).getBody(), COPY_OF);
     }
 
     private static boolean isOwnMembership(StateEvent event) {
@@ -262,6 +305,8 @@ final class StateCopier {
     }
 
     private static Membership getMembership(StateEvent event, ObjectNode content) {
- return !event.getType().equals(EventTypes.MEMBER) ? Membership.NONE : Membership.parse(content.path("membership").stringValue(""));
+        return !event.getType().equals(EventTypes.MEMBER)
+                ? Membership.NONE
+                : Membership.parse(content.path("membership").stringValue(""));
     }
 }

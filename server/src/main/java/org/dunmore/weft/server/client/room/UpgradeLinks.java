@@ -1,24 +1,25 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.Objects;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.event.RoomId;
-import tools.jackson.databind.JsonNode;
-import java.util.function.Function;
-import org.dunmore.weft.core.view.Contents;
-import org.dunmore.weft.core.event.EventId;
-import java.util.Comparator;
-import org.dunmore.weft.core.view.ShownEvent;
-import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.graph.Room;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** The links between a room and its replacements: tombstones in one direction, and predecessors in the other. */
 final class UpgradeLinks {
     static final String TOMBSTONE_TYPE = "m.room.tombstone";
@@ -45,7 +46,8 @@ final class UpgradeLinks {
     }
 
     /** Returns the room that the tombstone of the current state names. */
-    @Nullable RoomId findSuccessorId(Room room) {
+    @Nullable
+    RoomId findSuccessorId(Room room) {
         StateEvent event = room.getCurrentState().get(TOMBSTONE_TYPE, "");
         return event == null ? null : parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
     }
@@ -88,23 +90,30 @@ final class UpgradeLinks {
     /** Returns whether {@code successor} was created to replace {@code room} or, by a concurrent upgrade, one of its predecessors. */
     boolean isReplacement(Room room, Room successor) {
         return isPredecessor(room, successor)
-                || (!room.getId().equals(successor.getId()) && listPredecessorIds(room).contains(findPredecessorId(successor)));
+                || (!room.getId().equals(successor.getId())
+                        && listPredecessorIds(room).contains(findPredecessorId(successor)));
     }
 
     /** Like {@link #isReplacement}, but a tombstone must confirm each predecessor on the way, which any room can claim. */
     boolean isConfirmedReplacement(Room room, Room successor) {
         return listConfirmedChain(room).stream().anyMatch(listed -> isPredecessor(listed, successor));
-}
+    }
 
-/** Returns the room from which confirmed upgrades have led to {@code room}. */
-Room findFirstRoom(Room room) { return listConfirmedChain(room).getLast(); }
+    /** Returns the room from which confirmed upgrades have led to {@code room}. */
+    Room findFirstRoom(Room room) {
+        return listConfirmedChain(room).getLast();
+    }
 
-private List<Room> listConfirmedChain(Room room) {
-List<Room> chain = new ArrayList<>(List.of(room));
-for (RoomId predecessorId : listPredecessorIds(room)) { Room predecessor = rooms.findRoom(predecessorId);
-if (predecessor == null || !listSuccessors(predecessor).contains(chain.getLast())) { break; }
-chain.add(predecessor); }
-return chain;
+    private List<Room> listConfirmedChain(Room room) {
+        List<Room> chain = new ArrayList<>(List.of(room));
+        for (RoomId predecessorId : listPredecessorIds(room)) {
+            Room predecessor = rooms.findRoom(predecessorId);
+            if (predecessor == null || !listSuccessors(predecessor).contains(chain.getLast())) {
+                break;
+            }
+            chain.add(predecessor);
+        }
+        return chain;
     }
 
     /**
@@ -147,7 +156,9 @@ return chain;
     }
 
     private static @Nullable RoomId findPredecessorId(Room room) {
-        return parseRoomId(Contents.parseContent(room.getEvent(0).getBody()).path("predecessor").path("room_id"));
+        return parseRoomId(Contents.parseContent(room.getEvent(0).getBody())
+                .path("predecessor")
+                .path("room_id"));
     }
 
     private static @Nullable RoomId parseRoomId(JsonNode value) {

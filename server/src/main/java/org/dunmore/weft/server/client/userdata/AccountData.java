@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.userdata;
 
-import tools.jackson.databind.node.ArrayNode;
-import org.slf4j.LoggerFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,9 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Private settings of users, global and for each room, and the room tags that are stored among them. */
@@ -31,7 +31,7 @@ public final class AccountData {
 
     private static final String TAG_TYPE = "m.tag";
     private static final String DIRECT_TYPE = "m.direct";
-private static final String GLOBAL_SCOPE = "";
+    private static final String GLOBAL_SCOPE = "";
     private static final int MAX_ENTRIES_PER_USER = 4096;
     private static final int MAX_CONTENT_BYTES = 32 << 10;
     /** An initial sync holds all of a user's entries in the heap. */
@@ -88,29 +88,35 @@ private static final String GLOBAL_SCOPE = "";
     }
 
     /** Gives {@code successorId} the user's tags of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
-public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
-ObjectNode tags = entries.find(userId, roomId.toString(), TAG_TYPE);
-ObjectNode direct = entries.find(userId, GLOBAL_SCOPE, DIRECT_TYPE);
-try {
-if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
-storeEntry(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
-}
-if (direct != null) {
-ObjectNode content = direct.withObjectProperty("content").deepCopy();
-for (JsonNode value : content) {
-List<String> roomIds = value.valueStream().map(id -> id.stringValue("")).toList();
-if (value instanceof ArrayNode array && roomIds.contains(roomId.toString()) && !roomIds.contains(successorId.toString())) {
-array.add(successorId.toString());
-}
-}
-if (!content.equals(direct.get("content"))) { storeEntry(userId, GLOBAL_SCOPE, DIRECT_TYPE, content); }
-}
-} catch (MatrixException e) {
-LoggerFactory.getLogger(AccountData.class).warn("cannot copy the settings of {} to {}: {}", userId, successorId, e.getMessage());
-}
-}
+    public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
+        ObjectNode tags = entries.find(userId, roomId.toString(), TAG_TYPE);
+        ObjectNode direct = entries.find(userId, GLOBAL_SCOPE, DIRECT_TYPE);
+        try {
+            if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
+                storeEntry(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
+            }
+            if (direct != null) {
+                ObjectNode content = direct.withObjectProperty("content").deepCopy();
+                for (JsonNode value : content) {
+                    List<String> roomIds =
+                            value.valueStream().map(id -> id.stringValue("")).toList();
+                    if (value instanceof ArrayNode array
+                            && roomIds.contains(roomId.toString())
+                            && !roomIds.contains(successorId.toString())) {
+                        array.add(successorId.toString());
+                    }
+                }
+                if (!content.equals(direct.get("content"))) {
+                    storeEntry(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
+                }
+            }
+        } catch (MatrixException e) {
+            LoggerFactory.getLogger(AccountData.class)
+                    .warn("cannot copy the settings of {} to {}: {}", userId, successorId, e.getMessage());
+        }
+    }
 
-void storeEntry(String userId, String scope, String type, ObjectNode content) {
+    void storeEntry(String userId, String scope, String type, ObjectNode content) {
         JsonFields.requireSize("the account data", JsonFields.serializeValue(content), MAX_CONTENT_BYTES);
         ObjectNode replaced = entries.find(userId, scope, type);
         if (replaced == null) {
