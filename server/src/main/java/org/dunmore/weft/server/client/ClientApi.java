@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -21,6 +20,7 @@ import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
+import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.search.UserSearch;
@@ -41,7 +41,7 @@ public final class ClientApi {
     private final Profiles profiles;
     private final TimelineApi timeline;
     private final Reachability reachability;
-private final RoomUpgrades upgrades;
+    private final RoomUpgrades upgrades;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
@@ -91,8 +91,11 @@ private final RoomUpgrades upgrades;
         timeline = new TimelineApi(
                 context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
         timeline.addRoutes(router);
-upgrades = new RoomUpgrades(new RoomUpgrades.Services(context, rooms, memberships, aliases, directory, accountData::copyRoomSettings), this::getView);
-upgrades.addRoutes(routes);
+        upgrades = new RoomUpgrades(
+                new RoomUpgrades.Services(
+                        context, rooms, memberships, aliases, directory, accountData::copyRoomSettings),
+                this::getView);
+        upgrades.addRoutes(routes);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();
@@ -114,9 +117,11 @@ upgrades.addRoutes(routes);
         return router;
     }
 
-    public RoomUpgrades getUpgrades() { return upgrades; }
+    public RoomUpgrades getUpgrades() {
+        return upgrades;
+    }
 
-public Reachability getReachability() {
+    public Reachability getReachability() {
         return reachability;
     }
 

@@ -1,8 +1,9 @@
 package org.dunmore.weft.server.client;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
 
 /** A camp resolves an alias of a hospital that answers no query. */
 class UnreachableAliasTest {
@@ -21,14 +22,18 @@ class UnreachableAliasTest {
         String roomId = createAliasedRoom(member);
         assertThat(newcomer.joinRoom(ALIAS).getString("room_id")).isEqualTo(roomId);
 
-        String newId = doctor.post("/rooms/" + roomId + "/upgrade", "{'new_version':'12'}").getString("replacement_room");
-        federation.awaitAssertions(() -> assertThat(member.get("/directory/room/" + ALIAS).getString("room_id")).isEqualTo(newId));
+        String newId = doctor.post("/rooms/" + roomId + "/upgrade", "{'new_version':'12'}")
+                .getString("replacement_room");
+        federation.awaitAssertions(
+                () -> assertThat(member.get("/directory/room/" + ALIAS).getString("room_id"))
+                        .isEqualTo(newId));
     }
 
     @Test
     void lastAnswerDecidesAlsoAfterARestart() {
         String roomId = createClaimingRoom();
-        doctor.put("/directory/room/" + ALIAS, "{'room_id':'%s'}".formatted(roomId)).assertOk();
+        doctor.put("/directory/room/" + ALIAS, "{'room_id':'%s'}".formatted(roomId))
+                .assertOk();
         runWithConnection(() -> member.joinRoom(ALIAS).assertOk());
         camp.restartServer();
         assertThat(newcomer.joinRoom(ALIAS).getString("room_id")).isEqualTo(roomId);
@@ -47,9 +52,12 @@ class UnreachableAliasTest {
         String roomId = createClaimingRoom();
         newcomer.joinRoom(ALIAS).assertError(502, "M_UNKNOWN");
 
-        doctor.put("/rooms/" + roomId + "/state/m.room.canonical_alias", "{'alt_aliases':['%s']}".formatted(ALIAS)).assertOk();
+        doctor.put("/rooms/" + roomId + "/state/m.room.canonical_alias", "{'alt_aliases':['%s']}".formatted(ALIAS))
+                .assertOk();
         doctor.post("/rooms/" + roomId + "/upgrade", "{'new_version':'12'}").assertOk();
-        federation.awaitAssertions(() -> assertThat(member.get("/joined_rooms").assertOk().get("joined_rooms")).hasSize(2));
+        federation.awaitAssertions(
+                () -> assertThat(member.get("/joined_rooms").assertOk().get("joined_rooms"))
+                        .hasSize(2));
         newcomer.joinRoom(ALIAS).assertError(502, "M_UNKNOWN");
     }
 

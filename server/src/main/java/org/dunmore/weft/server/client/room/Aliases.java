@@ -1,16 +1,15 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.function.Function;
-import org.dunmore.weft.core.view.RoomView;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -19,6 +18,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -47,7 +47,7 @@ public final class Aliases {
     private final RemoteQueries queries;
     private final JsonTable aliases;
     private final JsonTable aliasesByRoom;
-private final KnownAliases knownAliases;
+    private final KnownAliases knownAliases;
 
     public Aliases(ServerContext context, RoomAccess rooms, RemoteQueries queries, Function<Room, RoomView> views) {
         this.context = context;
@@ -56,7 +56,7 @@ private final KnownAliases knownAliases;
         aliases = new JsonTable(context.store(), Table.ALIASES);
         aliasesByRoom = new JsonTable(context.store(), Table.ROOM_ALIASES);
         knownAliases = new KnownAliases(context, new UpgradeLinks(context.rooms(), views));
-queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias")));
+        queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias")));
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -78,31 +78,50 @@ queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias
     }
 
     /** Asks the server of {@code alias}. While that is unreachable, an alias that it has confirmed is resolved here. */
-CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
-return isLocal(requireAlias(alias)) ? queryAlias(alias) : knownAliases.listClaimingRooms(alias).thenCompose(claimingRooms -> claimingRooms.isEmpty() ? queryAlias(alias) : resolveClaimedAlias(alias, claimingRooms));
-}
+    CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
+        return isLocal(requireAlias(alias))
+                ? queryAlias(alias)
+                : knownAliases
+                        .listClaimingRooms(alias)
+                        .thenCompose(claimingRooms -> claimingRooms.isEmpty()
+                                ? queryAlias(alias)
+                                : resolveClaimedAlias(alias, claimingRooms));
+    }
 
-private CompletableFuture<ResolvedAlias> resolveClaimedAlias(String alias, List<Room> claimingRooms) {
-Optional<CompletableFuture<ResolvedAlias>> fallback = knownAliases.findConfirmedRoom(alias, claimingRooms).map(room -> CompletableFuture.completedFuture(describeRoom(room)));
-CompletableFuture<ResolvedAlias> result = queryAlias(alias)
-.thenApply(resolved -> { knownAliases.recordAnswer(alias, resolved.roomId()); return resolved; })
-.exceptionallyCompose(failure -> {
-if (failure.getCause() instanceof MatrixException error && error.getErrorCode().equals("M_NOT_FOUND")) {
-knownAliases.recordAnswer(alias, null);
-} else if (fallback.isPresent()) { return fallback.get(); }
-return CompletableFuture.failedFuture(failure);
-});
-boolean isUnreachable = context.gateway().getPeerStatuses().stream().anyMatch(peer -> peer.name().equals(Identifiers.getServerName(alias)) && !peer.connected() && peer.unreachableSinceMillis() >= 0);
-return isUnreachable ? fallback.orElse(result) : result;
-}
+    private CompletableFuture<ResolvedAlias> resolveClaimedAlias(String alias, List<Room> claimingRooms) {
+        Optional<CompletableFuture<ResolvedAlias>> fallback = knownAliases
+                .findConfirmedRoom(alias, claimingRooms)
+                .map(room -> CompletableFuture.completedFuture(describeRoom(room)));
+        CompletableFuture<ResolvedAlias> result = queryAlias(alias)
+                .thenApply(resolved -> {
+                    knownAliases.recordAnswer(alias, resolved.roomId());
+                    return resolved;
+                })
+                .exceptionallyCompose(failure -> {
+                    if (failure.getCause() instanceof MatrixException error
+                            && error.getErrorCode().equals("M_NOT_FOUND")) {
+                        knownAliases.recordAnswer(alias, null);
+                    } else if (fallback.isPresent()) {
+                        return fallback.get();
+                    }
+                    return CompletableFuture.failedFuture(failure);
+                });
+        boolean isUnreachable = context.gateway().getPeerStatuses().stream()
+                .anyMatch(peer -> peer.name().equals(Identifiers.getServerName(alias))
+                        && !peer.connected()
+                        && peer.unreachableSinceMillis() >= 0);
+        return isUnreachable ? fallback.orElse(result) : result;
+    }
 
-/** Remembers the answer by which a user has joined  a room, which this server may not have held at that time. */
-void recordJoin(String alias, RoomId roomId) {
-Room room = context.rooms().findRoom(roomId);
-if (!isLocal(alias) && room != null && KnownAliases.claimsAlias(room, alias)) { knownAliases.recordAnswer(alias, roomId); }
-}
+    /** Remembers the answer by which a user has joined  a room, which this server may not have held at that time. */
+    void recordJoin(String alias, RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        if (!isLocal(alias) && room != null && KnownAliases.claimsAlias(room, alias)) {
+            knownAliases.recordAnswer(alias, roomId);
+        }
+    }
 
-private CompletableFuture<ResolvedAlias> queryAlias(String alias) {
+    private CompletableFuture<ResolvedAlias> queryAlias(String alias) {
         return queries.sendQuery(
                 Identifiers.getServerName(requireAlias(alias)),
                 QUERY_TYPE,
@@ -203,10 +222,10 @@ private CompletableFuture<ResolvedAlias> queryAlias(String alias) {
 
     private ObjectNode resolveLocalAlias(String alias) {
         return describeRoom(getRoom(getEntry(alias))).toJson();
-}
+    }
 
-private ResolvedAlias describeRoom(Room room) {
-List<String> servers = room.getServers().getJoinedServers().stream()
+    private ResolvedAlias describeRoom(Room room) {
+        List<String> servers = room.getServers().getJoinedServers().stream()
                 .sorted(Comparator.comparing(name -> !name.equals(context.serverName())))
                 .limit(MAX_RESOLVED_SERVERS)
                 .toList();

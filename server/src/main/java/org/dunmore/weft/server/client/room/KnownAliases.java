@@ -1,23 +1,24 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.ServerContext;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.state.StateEvent;
 import java.util.ArrayList;
-import org.dunmore.weft.server.client.common.SlicedLoop;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.stream.Stream;
-import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.core.view.Contents;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.event.RoomId;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
-import org.dunmore.weft.server.client.common.JsonTable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Resolves a remote alias without its server, for a room that this server is in. Any room can list any alias, so a listed alias
  * counts only if its server has confirmed it: by its last answer, or else by writing the event that added it.
@@ -68,7 +69,11 @@ final class KnownAliases {
     Optional<Room> findConfirmedRoom(String alias, List<Room> claimingRooms) {
         ObjectNode answer = answers.find(alias);
         List<Room> confirmedRooms = claimingRooms.stream()
-                .filter(room -> answer == null ? wasAddedByItsServer(room, alias) : answer.get("room_id").stringValue().equals(room.getId().toString()))
+                .filter(room -> answer == null
+                        ? wasAddedByItsServer(room, alias)
+                        : answer.get("room_id")
+                                .stringValue()
+                                .equals(room.getId().toString()))
                 .map(links::findLastUpgrade)
                 .distinct()
                 .toList();
@@ -96,6 +101,9 @@ final class KnownAliases {
     }
 
     private static boolean listsAlias(ObjectNode content, String alias) {
-        return Stream.concat(Stream.of(content.path("alias")), content.path("alt_aliases").valueStream()).anyMatch(value -> value.stringValue("").equals(alias));
+        return Stream.concat(
+                        Stream.of(content.path("alias")),
+                        content.path("alt_aliases").valueStream())
+                .anyMatch(value -> value.stringValue("").equals(alias));
     }
 }

@@ -107,7 +107,11 @@ public final class MembershipEndpoints {
                 ? memberships
                         .pendingJoins
                         .failIfLeft(session.userId(), aliases.resolveAlias(target), Aliases.ResolvedAlias::roomId)
-                        .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers()).thenApply(response -> { aliases.recordJoin(target, resolved.roomId()); return response; }))
+                        .thenCompose(resolved -> joinRoom(request, session, resolved.roomId(), resolved.servers())
+                                .thenApply(response -> {
+                                    aliases.recordJoin(target, resolved.roomId());
+                                    return response;
+                                }))
                 : joinRoom(request, session, RoomAccess.parseRoomId(request), List.of());
     }
 

@@ -277,7 +277,7 @@ final class StateCopier {
                     ? levels.getUserLevel(entry.name())
                     : Objects.requireNonNullElse(current.findLevel(entry), absentLevel);
             long newLevel = Objects.requireNonNullElse(after.findLevel(entry), absentLevel);
-            boolean isRestriction = isUser || entry.equals(new LevelDocument.Entry("", "users_default"))
+            boolean isRestriction = (isUser || entry.equals(new LevelDocument.Entry("", "users_default")))
                     ? newLevel < oldLevel
                     : newLevel > oldLevel;
             boolean isPermitted = Math.max(oldLevel, newLevel) <= senderLevel
