@@ -24,6 +24,7 @@ import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.media.MediaApi;
 import org.dunmore.weft.server.storage.DataOwner;
 import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.DiskRepair;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.storage.StorageException;
 import org.dunmore.weft.server.transport.EmbeddedTlsSession;
@@ -60,7 +61,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         this.setup = setup;
         eventLoop = Sockets.createEventLoop(pollInterval);
         try {
-            database = new Database(setup.config().dataDirectory());
+            database = DiskRepair.openDatabase(setup.config().dataDirectory());
         } catch (RuntimeException e) {
             Sockets.stopEventLoop(eventLoop);
             throw e;
@@ -74,6 +75,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         try {
             instance.startListeners(CompletableFuture.supplyAsync(instance::loadComponents, instance.eventLoop)
                     .join());
+            var _ = instance.database.startScrubbing().thenAccept(instance::onFailed);
             return instance;
         } catch (RuntimeException e) {
             instance.close();

@@ -135,7 +135,10 @@ public enum Table {
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81),
     MEDIA_UPLOADS(0x82),
-    MEDIA_USAGE(0x83);
+    MEDIA_USAGE(0x83),
+
+    // Disk repair: 0x98-0x9F
+    DAMAGE_REPORTS(0x98);
 
     /** Where the rows of a table come from after a loss. */
     public enum Kind {

@@ -15,9 +15,11 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TransportCounters;
@@ -83,6 +85,11 @@ final class Metrics {
                 "disk_free_bytes",
                 "Free space for the data directory",
                 context.database().getFreeBytes());
+        addGauge(
+                "unmirrored_bytes",
+                "Database bytes without a second copy on the disk",
+                context.database().countUnmirroredBytes());
+        addDamageCounts(context.server().store());
         addCounter("commits", "Batches written to the database", committer.getCommitCount());
         addCounter("commit_seconds", "Time spent writing and syncing batches", committer.getCommitNanos() / 1e9);
 
@@ -132,6 +139,18 @@ final class Metrics {
                         .value(rate.doubleValue())
                         .build()));
         snapshots.metricSnapshot(gauge.build());
+    }
+
+    private void addDamageCounts(KeyValueStore store) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name("weft_damage_reports").help("Findings of disk damage, by outcome");
+        for (DamageReport.Outcome outcome : DamageReport.Outcome.values()) {
+            counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(Labels.of("outcome", outcome.name().toLowerCase(Locale.ROOT)))
+                    .value(DamageReport.countReports(store, outcome))
+                    .build());
+        }
+        snapshots.metricSnapshot(counter.build());
     }
 
     private void addCounter(String name, String help, Number value) {

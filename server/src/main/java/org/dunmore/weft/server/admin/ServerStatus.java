@@ -14,6 +14,7 @@ import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.federation.wire.Descriptor;
@@ -34,6 +35,7 @@ public record ServerStatus(
         @Nullable Long clockOffsetMs,
         boolean storageAvailable,
         long diskFreeBytes,
+        @Nullable DamageRow damage,
         String wireFormat,
         Map<String, String> otherWireFormats,
         RecoveryRow recovery,
@@ -68,6 +70,9 @@ public record ServerStatus(
                 clock.estimateOffsetMillis(),
                 context.committer().isStorageAvailable(),
                 context.database().getFreeBytes(),
+                new DamageRow(
+                        context.database().countUnmirroredBytes(),
+                        DamageReport.listReports(context.server().store())),
                 Protocol.APPLICATION_PROTOCOL,
                 new TreeMap<>(context.transport().otherWireFormats),
                 describeRecovery(node.getRecovery().getStatus()),
@@ -136,6 +141,9 @@ public record ServerStatus(
                 status.unreachableSince().size(),
                 node.getSourceStatuses(room.getId()));
     }
+
+    /** The redundancy of this server's disk, and the damage found on it. A server of an earlier release reports none. */
+    public record DamageRow(long unmirroredBytes, List<DamageReport> reports) {}
 
     /** What this server knows of a loss of its own data. */
     public record RecoveryRow(

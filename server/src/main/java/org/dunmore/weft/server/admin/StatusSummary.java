@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RecoveryRow;
 import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
@@ -25,6 +26,7 @@ final class StatusSummary {
         addLinkLine();
         addLagLine();
         addRecoveryLine();
+        addDamageLines();
         addWireFormatLine();
         addRoomVersionLines();
         if (!status.storageAvailable()) {
@@ -116,6 +118,19 @@ final class StatusSummary {
                     Html.formatCount(rooms.size(), "room"));
         } else if (laggingCount == 0) {
             addLine("good", "No known lag in {}.", Html.formatCount(rooms.size(), "room"));
+        }
+    }
+
+    private void addDamageLines() {
+        for (DamageReport report : requireNonNull(status.damage()).reports()) {
+            if (report.isRecentAt(status.time())) {
+                addLine(
+                        report.outcome() == DamageReport.Outcome.REPAIRED ? "warning" : "bad",
+                        "Disk damage at {}: {} {}.",
+                        Html.formatTime(report.detectedMs()),
+                        report.subject(),
+                        report.detail());
+            }
         }
     }
 

@@ -22,6 +22,7 @@ import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.DataVerifier;
 import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.DiskRepair;
 import org.dunmore.weft.server.storage.OverlayStore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -109,6 +110,7 @@ abstract class DataCommand implements Callable<Integer> {
         String executeCommand(ServerConfig config) throws IOException {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             requireAccess(config.dataDirectory());
+            DiskRepair.requireMatchWithMirror(config.dataDirectory());
             return "Verified " + verifyDirectory(config.dataDirectory(), config)
                     + describeMissingUploads(listMissingUploads(config.dataDirectory(), config));
         }

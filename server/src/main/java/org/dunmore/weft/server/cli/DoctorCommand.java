@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.SystemTime;
 import org.dunmore.weft.server.admin.ServerStatus;
@@ -84,6 +85,7 @@ final class DoctorCommand implements Callable<Integer> {
                                 + " is revoked or replaced, so peers refuse this server; create a new one with \"weft key request\"");
             }
             checkDisk(status);
+            checkDamage(status);
             checkClock(status.clockOffsetMs());
             checkPeers(status, config.federation().seeds());
         } catch (ConfigException e) {
@@ -173,6 +175,30 @@ final class DoctorCommand implements Callable<Integer> {
                     Level.ERROR,
                     "disk",
                     free + "; messages are refused until " + (GroupCommitter.RESUME_BYTES >> 20) + " MiB are free");
+        }
+    }
+
+    private void checkDamage(ServerStatus status) {
+        ServerStatus.DamageRow damage = status.damage();
+        if (damage == null) {
+            return;
+        }
+        if (damage.unmirroredBytes() > 0) {
+            printFinding(
+                    Level.WARNING,
+                    "disk",
+                    Math.ceilDiv(damage.unmirroredBytes(), 1 << 20)
+                            + " MiB of the database have no second copy; free that space and 256 MiB more");
+        }
+        for (DamageReport report : damage.reports()) {
+            if (report.isRecentAt(status.time())) {
+                printFinding(
+                        report.outcome() == DamageReport.Outcome.LOST ? Level.ERROR : Level.WARNING,
+                        "damage",
+                        Instant.ofEpochSecond(report.detectedMs() / 1000) + ", "
+                                + report.outcome().name().toLowerCase(Locale.ROOT) + ": " + report.subject() + " "
+                                + report.detail());
+            }
         }
     }
 

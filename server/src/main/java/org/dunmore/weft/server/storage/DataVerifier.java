@@ -29,8 +29,7 @@ public final class DataVerifier {
             throw new ConfigException(directory + " holds no Weft data");
         }
         try (Database database = Database.openForVerification(directory)) {
-            // RocksDB verifies the checksum of every block and value that it reads.
-            database.scan(new byte[] {0}, new byte[] {(byte) 0xFF}, true, (_, _) -> true);
+            database.readAllRows(() -> true);
             KeyValueStore store = new OverlayStore(database);
             DataOwner.claimStore(store, identity.certificate().name(), trustRoot);
             // The repair of the next start stays in the heap here.

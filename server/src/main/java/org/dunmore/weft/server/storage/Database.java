@@ -1,24 +1,33 @@
 package org.dunmore.weft.server.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
@@ -27,11 +36,8 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.Slice;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -57,8 +63,8 @@ public final class Database implements AutoCloseable {
     /** To avoid page faults a batch's memory is reused, unless it has grown beyond this. */
     private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
 
-    private static final Pattern DATA_FILE_NAME =
-            Pattern.compile("[0-9]+\\.(log|sst|blob|" + ValueLog.FILE_EXTENSION + ")");
+    /** Bounds the time for which {@link #readAllRows} keeps RocksDB from deleting obsolete files. */
+    private static final int SCAN_STEP_BYTES = 256 << 10;
 
     static {
         RocksDB.loadLibrary();
@@ -75,10 +81,22 @@ public final class Database implements AutoCloseable {
     private final EngineOptions options;
     private final RocksDB rocks;
     private final ValueLog valueLog;
+    private final Mirror mirror;
+    private final Queue<DamageReport> pendingReports = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<StorageException> unrepairedDamage = new CompletableFuture<>();
+
+    /** Excludes the deletion of files by a purge during their repair. It is taken before this object's monitor. */
+    private final ReentrantReadWriteLock deletionLock = new ReentrantReadWriteLock();
+
     private final ReentrantLock purgeLock = new ReentrantLock();
     private final CompactionDeferral compactionDeferral = new CompactionDeferral(System.nanoTime());
     private @Nullable WriteBatch reusedBatch;
-    private @Nullable CommitMarker marker;
+    private volatile @Nullable CommitMarker marker;
+
+    /** Null unless the database serves. */
+    private final @Nullable Scrubber scrubber;
+
+    private final boolean mirrored;
     private final RunHistory history;
     private final RunHistory maxHistory;
     private final boolean copied;
@@ -99,7 +117,7 @@ public final class Database implements AutoCloseable {
         this.directory = directory;
         swapDirectory = readOnly ? Path.of(System.getProperty("java.io.tmpdir")) : directory;
         checkpoints = new Checkpoints(directory, System::nanoTime);
-        valueLog = new ValueLog(directory);
+        mirrored = mode == Mode.SERVE;
         CommitMarker.Content confirmed;
         List<Path> logFiles;
         boolean logDamaged;
@@ -107,17 +125,28 @@ public final class Database implements AutoCloseable {
         try {
             DataDirectories.createPrivateDirectory(directory);
             requireUnlocked(directory);
+            mirror = new Mirror(directory, pendingReports::add);
+            if (mirrored) {
+                mirror.repairBeforeOpening(DamageMarker.isPresent(directory));
+            }
             requireCompleteOrNew(directory);
             confirmed = CommitMarker.readContent(directory);
             if (hasDatabase(directory)) {
                 ManifestCheck.requireCompleteManifest(directory, confirmed);
             }
-            logFiles = LogFileCheck.listLogs(directory);
+            logFiles = DataFile.LOG.listFiles(directory);
+            if (mirrored) {
+                DamageMarker.deleteFile(directory);
+            }
             logDamaged = (readOnly || confirmed == null) && LogFileCheck.isMissingOrDamaged(logFiles);
         } catch (IOException e) {
             throw new StorageException("cannot open data_directory " + directory, e);
         }
         options = new EngineOptions(!logFiles.isEmpty() || !hasDatabase(directory));
+        valueLog = new ValueLog(directory, mirrored ? mirror::copyFile : _ -> {});
+        if (mirrored) {
+            options.setFileWriteAction(mirror::copyNewFiles);
+        }
         try {
             rocks = readOnly
                     ? RocksDB.openReadOnly(options.getOptions(), directory.toString())
@@ -127,6 +156,7 @@ public final class Database implements AutoCloseable {
             options.close();
             throw new StorageException("cannot open data_directory " + directory, e);
         }
+        scrubber = mirrored ? new Scrubber(this, mirror) : null;
         try {
             int version = readFormatVersion();
             openValueLog(mode);
@@ -148,7 +178,9 @@ public final class Database implements AutoCloseable {
             copied = confirmed != null && isCopy(confirmed);
             mayLackWrites = damage != null || copied || (confirmed == null && version > 0);
             if (mode == Mode.SERVE) {
+                mirror.startCopying(this::listLiveFiles);
                 prepareForWrites(version, damage);
+                storeReports();
             } else if (damage != null && mode != Mode.SALVAGE) {
                 throw new ConfigException(
                         damage + "; a start continues without them, and fetches the events that other servers hold");
@@ -180,6 +212,28 @@ public final class Database implements AutoCloseable {
         try (Database database = new Database(directory, Mode.PURGE)) {
             database.applyWrites(database.history::endRun);
             database.purgeDeletedData();
+        }
+    }
+
+    /**
+     * Starts the background scrub. Its result completes when the database has damage that it cannot repair while it is
+     * open.
+     */
+    public CompletableFuture<StorageException> startScrubbing() {
+        getScrubber().startThread();
+        return unrepairedDamage;
+    }
+
+    Scrubber getScrubber() {
+        return requireNonNull(scrubber);
+    }
+
+    /** Returns the bytes of the data files that have no second copy on this disk. */
+    public long countUnmirroredBytes() {
+        try {
+            return mirror.countUncopiedBytes();
+        } catch (IOException e) {
+            throw new StorageException("cannot read " + directory, e);
         }
     }
 
@@ -276,11 +330,18 @@ public final class Database implements AutoCloseable {
             if (!rocks.isOwningHandle()) {
                 throw new IOException("the database is closed");
             }
-            // Only a serving database has a marker, and needs a reserve for new messages.
-            long requiredBytes = (marker == null ? 0 : GroupCommitter.RESUME_BYTES)
-                    + rocks.getLongProperty("rocksdb.live-sst-files-size")
+            // A compaction that meets damage stops all writes.
+            for (String name : mirror.listNames()) {
+                repairFile(name, () -> !closing);
+            }
+            long dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size")
                     + rocks.getLongProperty("rocksdb.live-blob-file-size")
                     + valueLog.getTotalBytes();
+            // Only a serving database has a marker, and needs a reserve for new messages.
+            long requiredBytes = (marker == null ? 0 : GroupCommitter.RESUME_BYTES) + dataBytes;
+            if (mirrored && !mirror.isReduced() && getFreeBytes() < requiredBytes + dataBytes) {
+                mirror.setReduced(true);
+            }
             if (getFreeBytes() < requiredBytes) {
                 throw new IOException("the rewrite needs " + (requiredBytes >> 20) + " MiB of free space");
             }
@@ -288,15 +349,15 @@ public final class Database implements AutoCloseable {
             synchronized (this) {
                 writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
                 rocks.flush(flush);
-                valueLog.deleteFilesBelow(endFileNumber);
-                checkpoints.deleteAbandoned();
             }
+            deleteObsoleteFiles(endFileNumber);
             setBlobAgeCutoff(1);
             try {
                 rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, compaction);
             } finally {
                 setBlobAgeCutoff(EngineOptions.BLOB_AGE_CUTOFF);
             }
+            deleteObsoleteFiles(endFileNumber);
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot purge deleted data from " + directory, e);
         } finally {
@@ -317,42 +378,78 @@ public final class Database implements AutoCloseable {
     }
 
     byte @Nullable [] get(byte[] key) {
-        try {
-            return resolveValue(key, rocks.get(key));
-        } catch (RocksDBException e) {
-            throw new StorageException("cannot read " + directory, e);
+        for (boolean isLastAttempt = false; ; ) {
+            try {
+                return readValue(key);
+            } catch (StorageException e) {
+                isLastAttempt = prepareRetry(e, isLastAttempt);
+            }
         }
     }
 
     void scan(byte[] startKey, byte[] endKey, boolean ascending, KeyValueStore.Visitor visitor) {
         scanStoredValues(startKey, endKey, ascending, (key, stored) -> {
-            byte[] value = resolveValue(key, stored);
+            byte[] value = ValueReference.decode(key, stored) == null ? stored : get(key);
             return value == null || visitor.visit(key, value);
         });
     }
 
     /** Like {@link #scan}, but passes each {@link ValueReference} in its encoded form. */
     void scanStoredValues(byte[] startKey, byte[] endKey, boolean ascending, KeyValueStore.Visitor visitor) {
-        try (Slice lowerBound = new Slice(startKey);
-                Slice upperBound = new Slice(endKey);
-                ReadOptions range =
-                        new ReadOptions().setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
-                RocksIterator iterator = rocks.newIterator(range)) {
-            if (ascending) {
-                iterator.seekToFirst();
-            } else {
-                iterator.seekToLast();
+        RangeScan scan = new RangeScan(startKey, endKey, ascending, visitor);
+        for (boolean isLastAttempt = false; ; ) {
+            try {
+                scan.visitRemainingRows(rocks);
+                return;
+            } catch (RocksDBException e) {
+                isLastAttempt = prepareRetry(new StorageException("cannot read " + directory, e), isLastAttempt);
             }
-            while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
-                if (ascending) {
-                    iterator.next();
-                } else {
-                    iterator.prev();
-                }
-            }
-            iterator.status();
+        }
+    }
+
+    /** Reads every row, which verifies its checksums, in steps. Stops when {@code proceed} is false. */
+    void readAllRows(BooleanSupplier proceed) {
+        ArrayDeque<byte[]> startKeys = new ArrayDeque<>(List.of(new byte[] {0}));
+        while (!startKeys.isEmpty() && proceed.getAsBoolean()) {
+            int[] byteCount = {0};
+            scan(startKeys.remove(), new byte[] {(byte) 0xFF}, true, (key, value) -> {
+                byteCount[0] += key.length + value.length;
+                return byteCount[0] < SCAN_STEP_BYTES || !startKeys.add(Arrays.copyOf(key, key.length + 1));
+            });
+        }
+    }
+
+    LiveFiles listLiveFiles() {
+        try {
+            return LiveFiles.readFrom(rocks, valueLog);
         } catch (RocksDBException e) {
-            throw new StorageException("cannot read " + directory, e);
+            throw new StorageException("cannot list the files of " + directory, e);
+        }
+    }
+
+    /** Applies {@link Mirror#repairFile} to the data file {@code name}, unless it is obsolete. */
+    MirroredFile.Comparison repairFile(String name, BooleanSupplier proceed) throws IOException {
+        deletionLock.readLock().lock();
+        try {
+            rocks.disableFileDeletions();
+            try {
+                if (!listLiveFiles().containsFile(name)) {
+                    return new MirroredFile.Comparison();
+                }
+                if (!Mirror.isBulkFile(name) && Files.notExists(directory.resolve(name))) {
+                    // RocksDB would go on appending to the deleted file.
+                    unrepairedDamage.complete(new StorageException(
+                            "cannot write to " + directory, new DamagedFileException(name + " was deleted")));
+                }
+                return mirror.repairFile(name, proceed);
+            } finally {
+                rocks.enableFileDeletions();
+            }
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot repair " + directory.resolve(name), e);
+        } finally {
+            deletionLock.readLock().unlock();
+            storeReports();
         }
     }
 
@@ -382,6 +479,9 @@ public final class Database implements AutoCloseable {
             }
             // A synchronous write, even an empty one, syncs every log file that holds unsynced data.
             rocks.write(writeOptions, batch);
+            if (mirrored) {
+                mirror.copyLoggedBatch();
+            }
             if (!sync && isMemtableNearlyFull()) {
                 rocks.syncWal();
             }
@@ -389,7 +489,11 @@ public final class Database implements AutoCloseable {
                 marker.writeSequenceNumber(rocks.getLatestSequenceNumber());
             }
         } catch (IOException | RocksDBException e) {
-            throw new StorageException("cannot write to " + directory, e);
+            StorageException failure = new StorageException("cannot write to " + directory, e);
+            if (failure.isDamage()) {
+                DamageMarker.createFile(directory, failure);
+            }
+            throw failure;
         } finally {
             if (batch.getDataSize() > MAX_REUSED_BATCH_BYTES) {
                 closeBatch();
@@ -406,6 +510,9 @@ public final class Database implements AutoCloseable {
 
     @Override
     public void close() {
+        if (scrubber != null) {
+            scrubber.close();
+        }
         if (!purgeLock.tryLock()) {
             closing = true;
             rocks.cancelAllBackgroundWork(false);
@@ -421,6 +528,7 @@ public final class Database implements AutoCloseable {
     private synchronized void closeFiles() {
         swapFiles.forEach(TemporarySwapFile::close);
         try (valueLog;
+                mirror;
                 var _ = marker) {
             marker = null;
             rocks.close();
@@ -451,16 +559,62 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private byte @Nullable [] resolveValue(byte[] key, byte @Nullable [] stored) {
-        ValueReference reference = ValueReference.decode(key, stored);
-        if (reference == null) {
-            return stored;
-        }
+    private byte @Nullable [] readValue(byte[] key) {
         try {
+            byte[] stored = rocks.get(key);
+            ValueReference reference = ValueReference.decode(key, stored);
+            if (reference == null) {
+                return stored;
+            }
             byte[] value = valueLog.readValue(reference);
-            return value != null ? value : get(key);
-        } catch (IOException e) {
+            return value != null ? value : readValue(key);
+        } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot read " + directory, e);
+        }
+    }
+
+    /**
+     * Repairs the damage behind a failed read, or throws {@code failure}. Returns whether the next attempt is the last: if
+     * nothing was damaged, it can only succeed because another thread has just repaired the file.
+     */
+    private boolean prepareRetry(StorageException failure, boolean wasLastAttempt) {
+        if (scrubber == null || !failure.isDamage()) {
+            throw failure;
+        }
+        if (wasLastAttempt) {
+            DamageMarker.createFile(directory, failure);
+            unrepairedDamage.complete(failure);
+            throw failure;
+        }
+        return !scrubber.repairDamage(failure);
+    }
+
+    /** No write may precede the comparison of the write-ahead log with the marker. */
+    private void storeReports() {
+        if (marker != null && !pendingReports.isEmpty()) {
+            synchronized (this) {
+                applyWrites(store -> {
+                    while (!pendingReports.isEmpty()) {
+                        pendingReports.remove().writeTo(store);
+                    }
+                });
+            }
+        }
+    }
+
+    /** Deletes the value files below {@code endFileNumber}, abandoned checkpoints, and the copies of obsolete files. */
+    private void deleteObsoleteFiles(int endFileNumber) throws IOException {
+        deletionLock.writeLock().lock();
+        try {
+            synchronized (this) {
+                valueLog.deleteFilesBelow(endFileNumber);
+                checkpoints.deleteAbandoned();
+            }
+            if (mirrored) {
+                mirror.deleteObsoleteCopies(this::listLiveFiles);
+            }
+        } finally {
+            deletionLock.writeLock().unlock();
         }
     }
 
@@ -489,10 +643,7 @@ public final class Database implements AutoCloseable {
     private static void requireCompleteOrNew(Path directory) throws IOException {
         if (hasDatabase(directory)) {
             LogFileCheck.requireIntactManifest(directory);
-        } else if (DataDirectories.listEntries(directory).stream()
-                .anyMatch(file -> DATA_FILE_NAME
-                        .matcher(String.valueOf(file.getFileName()))
-                        .matches())) {
+        } else if (!DataFile.listAllNames(directory).stream().allMatch(DataFile.MANIFEST::matchesName)) {
             throw new ConfigException("data_directory " + directory
                     + " holds data but lacks the file CURRENT; restore a backup, or move the directory away");
         }

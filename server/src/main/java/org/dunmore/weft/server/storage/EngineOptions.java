@@ -1,6 +1,8 @@
 package org.dunmore.weft.server.storage;
 
+import java.util.List;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -36,11 +38,18 @@ final class EngineOptions implements AutoCloseable {
     private final BloomFilter filter = new BloomFilter(10);
     private final EngineLogger logger = new EngineLogger();
     private final Options options;
+    private @Nullable FileWriteListener listener;
 
     EngineOptions(boolean verifiesLogOrder) {
         options = createOptions(
                 new BlockBasedTableConfig().setBlockCache(blockCache).setFilterPolicy(filter), verifiesLogOrder);
         options.setLogger(logger);
+    }
+
+    /** Call it before the database is opened. See {@link FileWriteListener}. */
+    void setFileWriteAction(Runnable action) {
+        listener = new FileWriteListener(action);
+        options.setListeners(List.of(listener));
     }
 
     Options getOptions() {
@@ -58,6 +67,9 @@ final class EngineOptions implements AutoCloseable {
         filter.close();
         blockCache.close();
         logger.close();
+        if (listener != null) {
+            listener.close();
+        }
     }
 
     /**

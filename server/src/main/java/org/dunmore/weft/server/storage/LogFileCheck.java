@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.dunmore.weft.server.config.ConfigException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds damage in the MANIFEST file or a write-ahead log that RocksDB would take for an interrupted write, such as a wrong
@@ -59,11 +60,16 @@ final class LogFileCheck {
         return new LogFileCheck(content).skipValidRecords() < content.length;
     }
 
-    /** Returns the write-ahead logs of the database in {@code directory}. */
-    static List<Path> listLogs(Path directory) throws IOException {
-        return DataDirectories.listEntries(directory).stream()
-                .filter(file -> String.valueOf(file.getFileName()).matches("[0-9]+\\.log"))
-                .toList();
+    /** Returns the name of the manifest, or null unless CURRENT is intact and that file exists. */
+    static @Nullable String findCurrentName(Path directory) throws IOException {
+        Path current = directory.resolve("CURRENT");
+        String content = Files.notExists(current) ? "" : Files.readString(current, StandardCharsets.ISO_8859_1);
+        String name = content.strip();
+        return content.equals(name + "\n")
+                        && DataFile.MANIFEST.matchesName(name)
+                        && Files.exists(directory.resolve(name))
+                ? name
+                : null;
     }
 
     /** Returns whether {@code logFiles} is empty or includes a damaged file. */

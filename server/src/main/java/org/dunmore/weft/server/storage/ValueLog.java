@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.storage;
 
 import java.io.BufferedOutputStream;
+import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * checksum in software each time. It holds a {@link ValueReference} in place of the value, and the length of each file in
  * {@link Table#VALUE_FILES}. A value is durable before its reference is written. See journal/import-redesign.md.
  *
- * <p>Any thread may call {@link #readValue} and {@link #getTotalBytes}. The caller serializes all other calls.
+ * <p>Any thread may call {@link #readValue}, {@link #listFileNames} and {@link #getTotalBytes}. The caller serializes all other calls.
  */
 final class ValueLog implements AutoCloseable {
     static final String FILE_EXTENSION = "values";
@@ -39,6 +41,7 @@ final class ValueLog implements AutoCloseable {
     private static final int BUFFER_BYTES = 128 << 10;
 
     private final Path directory;
+    private final Consumer<String> appendListener;
     private final NavigableMap<Integer, RandomAccessFile> filesByNumber = new ConcurrentSkipListMap<>();
 
     /** The file that takes the next value. It does not exist while its length is 0. */
@@ -49,16 +52,21 @@ final class ValueLog implements AutoCloseable {
     /** This instance has deleted the files below this number. Guarded by {@link #filesByNumber}, as file offsets are. */
     private int minNumber;
 
-    ValueLog(Path directory) {
+    /** {@code appendListener} receives the name of each file that has grown. */
+    ValueLog(Path directory, Consumer<String> appendListener) {
+        this.appendListener = appendListener;
         this.directory = directory;
     }
 
     /** Opens the files of {@link Table#VALUE_FILES}. Fails if one is missing or is shorter than its recorded length. */
     void openFiles(Map<Integer, Integer> lengthsByNumber) throws IOException {
         for (Map.Entry<Integer, Integer> entry : lengthsByNumber.entrySet()) {
+            if (Files.notExists(getPath(entry.getKey()))) {
+                throw new DamagedFileException(getPath(entry.getKey()) + " is missing");
+            }
             long length = openFile(entry.getKey()).length();
             if (length < entry.getValue()) {
-                throw new IOException(
+                throw new DamagedFileException(
                         getPath(entry.getKey()) + " has " + length + " bytes, expected " + entry.getValue());
             }
             activeNumber = Math.max(activeNumber, entry.getKey() + 1);
@@ -79,8 +87,8 @@ final class ValueLog implements AutoCloseable {
     void deleteUnrecordedFiles() throws IOException {
         List<Path> recordedPaths =
                 filesByNumber.keySet().stream().map(this::getPath).toList();
-        for (Path path : DataDirectories.listEntries(directory)) {
-            if (path.toString().endsWith("." + FILE_EXTENSION) && !recordedPaths.contains(path)) {
+        for (Path path : DataFile.VALUES.listFiles(directory)) {
+            if (!recordedPaths.contains(path)) {
                 Files.delete(path);
             }
         }
@@ -96,7 +104,8 @@ final class ValueLog implements AutoCloseable {
         if (eligibleBytes < MIN_BATCH_BYTES) {
             return writes;
         }
-        if (activeLength >= TARGET_FILE_BYTES) {
+        // After a truncation, appended values would not be at their recorded offsets.
+        if (activeLength >= TARGET_FILE_BYTES || getPath(activeNumber).toFile().length() < activeLength) {
             startFile();
         }
         try {
@@ -117,13 +126,17 @@ final class ValueLog implements AutoCloseable {
                 return null;
             }
             if (file == null) {
-                throw new IOException(getPath(reference.fileNumber()) + " is not open");
+                throw new DamagedFileException(getPath(reference.fileNumber()) + " is not open");
             }
             file.seek(reference.offset());
-            file.readFully(value);
+            try {
+                file.readFully(value);
+            } catch (EOFException _) {
+                throw new DamagedFileException(getPath(reference.fileNumber()) + " is truncated");
+            }
         }
         if (ValueReference.computeChecksum(value) != reference.checksum()) {
-            throw new IOException(
+            throw new DamagedFileException(
                     "checksum mismatch at offset " + reference.offset() + " of " + getPath(reference.fileNumber()));
         }
         return value;
@@ -162,6 +175,10 @@ final class ValueLog implements AutoCloseable {
             Files.createLink(target.resolve(getPath(number).getFileName()), getPath(number));
         }
         DurableFiles.syncPath(target);
+    }
+
+    List<String> listFileNames() {
+        return filesByNumber.keySet().stream().map(ValueLog::getFileName).toList();
     }
 
     long getTotalBytes() throws IOException {
@@ -203,6 +220,7 @@ final class ValueLog implements AutoCloseable {
             output.flush();
             file.getFD().sync();
         }
+        appendListener.accept(getFileName(activeNumber));
         result.add(new Write(
                 Table.VALUE_FILES.createKey(activeNumber),
                 new ByteWriter().writeInt(activeLength).toByteArray()));
@@ -223,6 +241,10 @@ final class ValueLog implements AutoCloseable {
     }
 
     private Path getPath(int number) {
-        return directory.resolve(number + "." + FILE_EXTENSION);
+        return directory.resolve(getFileName(number));
+    }
+
+    private static String getFileName(int number) {
+        return number + "." + FILE_EXTENSION;
     }
 }

@@ -3,7 +3,6 @@ package org.dunmore.weft.server.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.dunmore.weft.server.storage.LogFileCheck.listLogs;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -49,7 +48,7 @@ class LogDamageTest {
         Random random = new Random(1);
         for (int round = 0; round < 32; round++) {
             Path directory = copyDirectory(round % 8 < 4 ? original : crashed);
-            Path logFile = listLogs(directory).getLast();
+            Path logFile = DataFile.LOG.listFiles(directory).getLast();
             byte[] log = Files.readAllBytes(logFile);
             // The first rounds hit the length of the first record.
             int offset = round < 8 ? 5 : random.nextInt(log.length - 8);
@@ -72,7 +71,7 @@ class LogDamageTest {
         try (Database database = new Database(directory)) {
             writeValues(database, 1500);
         }
-        Path logFile = listLogs(directory).getLast();
+        Path logFile = DataFile.LOG.listFiles(directory).getLast();
         Files.write(logFile, Arrays.copyOf(Files.readAllBytes(logFile), (int) Files.size(logFile) / 2));
         Files.delete(directory.resolve(CommitMarker.FILE_NAME));
 
@@ -87,7 +86,7 @@ class LogDamageTest {
             database.purgeDeletedData();
             writeValues(database, 10);
         }
-        Files.write(listLogs(directory).getLast(), new byte[0]);
+        Files.write(DataFile.LOG.listFiles(directory).getLast(), new byte[0]);
         Files.write(directory.resolve(CommitMarker.FILE_NAME), new byte[20]);
 
         assertThatThrownBy(() -> Database.openForVerification(directory).close())
@@ -118,7 +117,7 @@ class LogDamageTest {
             writeValues(database, 10);
             database.writeBatch(List.of(new Write(createKey(WRITE_COUNT), new byte[1000])), false);
         }
-        Path logFile = listLogs(directory).getLast();
+        Path logFile = DataFile.LOG.listFiles(directory).getLast();
         Files.write(logFile, Arrays.copyOf(Files.readAllBytes(logFile), (int) Files.size(logFile) - 500));
 
         assertComplete(directory);
@@ -137,11 +136,11 @@ class LogDamageTest {
             crashed = copyDirectory(root.resolve("original"));
             rocks.continueBackgroundWork();
         }
-        assertThat(listLogs(crashed)).hasSize(2);
+        assertThat(DataFile.LOG.listFiles(crashed)).hasSize(2);
         assertComplete(copyDirectory(crashed));
         for (int length : new int[] {-1, 0, 1 << 20}) {
             Path directory = copyDirectory(crashed);
-            Path logFile = listLogs(directory).getFirst();
+            Path logFile = DataFile.LOG.listFiles(directory).getFirst();
             if (length < 0) {
                 Files.delete(logFile);
             } else {

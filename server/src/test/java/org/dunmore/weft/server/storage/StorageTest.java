@@ -167,7 +167,7 @@ class StorageTest {
 
             database.purgeDeletedData();
 
-            for (Path file : DataDirectories.listEntries(directory)) {
+            for (Path file : FileFault.listFilesAndCopies(directory)) {
                 assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains(prefix))
                         .as("%s", file)
                         .isFalse();
@@ -182,6 +182,7 @@ class StorageTest {
             database.writeBatch(List.of(new Write(KEY, KEY)), true);
         }
         new Database(directory).close();
+        FileFault.deleteMirror(directory);
         Path savedFile = Files.move(directory.resolve("CURRENT"), directory.resolve("saved"));
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThatThrownBy(() -> new Database(directory)).hasMessageContaining("lacks the file CURRENT");
@@ -195,6 +196,7 @@ class StorageTest {
     @Test
     void damagedManifestIsRefusedAndDestroysNoData() throws Exception {
         Path manifest = createManifest(3);
+        FileFault.deleteMirror(directory);
         byte[] content = Files.readAllBytes(manifest);
         for (int offset = 0; offset < content.length; offset++) {
             byte[] damaged = content.clone();

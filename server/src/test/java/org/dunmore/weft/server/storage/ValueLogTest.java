@@ -96,6 +96,7 @@ class ValueLogTest {
         try (Database database = new Database(directory)) {
             writeText(database, 1, "text-first");
         }
+        FileFault.deleteMirror(directory);
         Path file = listValueFiles().getFirst();
 
         Files.write(file, createValue("text-other"));

@@ -1,0 +1,323 @@
+package org.dunmore.weft.server.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.dunmore.weft.federation.recovery.DamageReport;
+import org.dunmore.weft.server.config.DurableFiles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A second copy of every {@link DataFile}, from which damage is repaired byte for byte. Bytes are copied as soon as they
+ * are written, and are not synced. A failure to copy never fails a write. Thread-safe. See journal/disk-repair.md.
+ */
+final class Mirror implements AutoCloseable {
+    static final String DIRECTORY_NAME = "mirror";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+    private static final String SUFFIX = ".copy";
+
+    private final Path directory;
+    private final Path mirrorDirectory;
+    private final Consumer<DamageReport> reporter;
+    private final NavigableMap<String, MirroredFile> filesByName = new ConcurrentSkipListMap<>(DataFile.NAME_ORDER);
+
+    /** The older files without a complete copy. A flush must not wait for these. */
+    private final Set<String> backlogNames = ConcurrentHashMap.newKeySet();
+
+    /** The files that the start found missing. They may have been obsolete. */
+    private final List<String> recreatedNames = new ArrayList<>();
+
+    /** Null until the database is open. */
+    private volatile @Nullable String manifestName;
+
+    private volatile @Nullable MirroredFile activeLog;
+    private volatile boolean reduced;
+    private volatile boolean mayHaveObsoleteCopies;
+    private volatile boolean hasLoggedFailure;
+
+    Mirror(Path directory, Consumer<DamageReport> reporter) throws IOException {
+        this.directory = directory;
+        this.reporter = reporter;
+        mirrorDirectory = directory.resolve(DIRECTORY_NAME);
+        for (Path path :
+                Files.isDirectory(mirrorDirectory) ? DataDirectories.listEntries(mirrorDirectory) : List.<Path>of()) {
+            String name = String.valueOf(path.getFileName()).replace(SUFFIX, "");
+            if (DataFile.findKind(name) != null) {
+                getFile(name);
+            }
+        }
+    }
+
+    /**
+     * Repairs the files before RocksDB opens them. Unless {@code thorough}, it reads a table, blob or value file only if that
+     * is too short. Discards a mirror that belongs to another state of the directory.
+     */
+    void repairBeforeOpening(boolean thorough) throws IOException {
+        String mirroredManifest = findMirroredManifest();
+        if (mirroredManifest == null) {
+            deleteCopies(_ -> true);
+        }
+        for (Map.Entry<String, MirroredFile> entry : filesByName.entrySet()) {
+            String name = entry.getKey();
+            boolean isRequired = name.equals(mirroredManifest) || name.equals(findNewestName(DataFile.LOG));
+            if (!isRequired && Files.notExists(directory.resolve(name))) {
+                entry.getValue().comparePages(true, () -> true);
+                recreatedNames.add(name);
+            } else if (thorough || !isBulkFile(name) || entry.getValue().countUncopiedBytes() < 0) {
+                repairFile(name, () -> true);
+            }
+        }
+        if (mirroredManifest != null && LogFileCheck.findCurrentName(directory) == null) {
+            Path current = Files.writeString(directory.resolve("CURRENT"), mirroredManifest + "\n");
+            DurableFiles.syncPath(current);
+            reportRepair("CURRENT", "was damaged or missing, and was written again");
+        }
+        collectBacklog();
+    }
+
+    /** Starts to copy. Call it once RocksDB is open, before the first write. */
+    void startCopying(Supplier<LiveFiles> liveFiles) {
+        LiveFiles live = liveFiles.get();
+        recreatedNames.stream()
+                .filter(live::containsFile)
+                .forEach(name -> reportRepair(name, "was missing, and was restored from the mirror"));
+        try {
+            deleteObsoleteCopies(liveFiles);
+        } catch (IOException e) {
+            logFailure(e);
+        }
+    }
+
+    /** Returns the files that exist, and differ from an intact page of their copy. Changes no file. */
+    List<String> listDamagedFiles() throws IOException {
+        List<String> names = new ArrayList<>();
+        for (String name : findMirroredManifest() == null ? List.<String>of() : DataFile.listAllNames(directory)) {
+            if (createFile(name).comparePages(false, () -> true).damagedPageCount > 0) {
+                names.add(name);
+            }
+        }
+        return names;
+    }
+
+    /** Copies the batch that was just written to the write-ahead log. The caller serializes the writes with this. */
+    void copyLoggedBatch() {
+        try {
+            MirroredFile previous = activeLog;
+            if (previous == null || !previous.copyNewBytes()) {
+                // RocksDB has started a new log file.
+                List<Path> logs = DataFile.LOG.listFiles(directory);
+                MirroredFile newest = logs.isEmpty()
+                        ? null
+                        : getFile(String.valueOf(logs.getLast().getFileName()));
+                if (newest != null && !newest.equals(previous)) {
+                    activeLog = newest;
+                    newest.copyNewBytes();
+                }
+            }
+        } catch (IOException e) {
+            activeLog = null;
+            logFailure(e);
+        }
+    }
+
+    /** Copies what flushes and compactions have written. */
+    void copyNewFiles() {
+        String manifest = manifestName;
+        if (manifest == null) {
+            return;
+        }
+        try {
+            DataDirectories.createPrivateDirectory(mirrorDirectory);
+            for (String name : DataFile.listAllNames(directory)) {
+                if (isBulkFile(name) && !backlogNames.contains(name)) {
+                    copyFile(name);
+                }
+            }
+            copyFile(manifest);
+        } catch (IOException e) {
+            logFailure(e);
+        }
+        mayHaveObsoleteCopies = true;
+    }
+
+    /** Copies the new bytes of the data file {@code name}, which RocksDB may have deleted meanwhile. */
+    void copyFile(String name) {
+        if (reduced && isBulkFile(name)) {
+            return;
+        }
+        MirroredFile file = getFile(name);
+        try {
+            if (!isBulkFile(name)) {
+                file.copyNewBytes();
+            } else if (file.countUncopiedBytes() > 0) {
+                file.copyNewBytes();
+                file.closeFiles();
+            }
+        } catch (IOException e) {
+            if (Files.exists(directory.resolve(name))) {
+                logFailure(e);
+            }
+        }
+    }
+
+    /** Copies one file of the backlog, and returns false if there is none. Its content is not verified. */
+    boolean copyBacklogFile() {
+        Optional<String> name =
+                reduced ? Optional.empty() : backlogNames.stream().findAny();
+        name.ifPresent(this::copyFile);
+        name.ifPresent(backlogNames::remove);
+        return name.isPresent();
+    }
+
+    boolean mayHaveObsoleteCopies() {
+        return mayHaveObsoleteCopies;
+    }
+
+    /** Deletes the copies of the files that are gone and that the database no longer needs. */
+    synchronized void deleteObsoleteCopies(Supplier<LiveFiles> liveFiles) throws IOException {
+        // In the other order, a file that is created and lost between the two steps would count as obsolete.
+        Set<String> absentNames = filesByName.keySet().stream()
+                .filter(name -> Files.notExists(directory.resolve(name)))
+                .collect(Collectors.toSet());
+        LiveFiles live = liveFiles.get();
+        manifestName = live.getManifestName();
+        copyNewFiles();
+        mayHaveObsoleteCopies = false;
+        deleteCopies(name -> absentNames.contains(name) && !live.containsFile(name));
+        if (!filesByName.keySet().stream().allMatch(live::containsFile)) {
+            mayHaveObsoleteCopies = true;
+        }
+    }
+
+    List<String> listNames() {
+        return List.copyOf(filesByName.keySet());
+    }
+
+    /**
+     * Repairs the file {@code name} and its copy from each other, and reports that. Nothing may delete the file during the
+     * call, because it would be written again.
+     */
+    MirroredFile.Comparison repairFile(String name, BooleanSupplier proceed) throws IOException {
+        MirroredFile file = getFile(name);
+        boolean isShortened = file.detectShortenedCopy();
+        MirroredFile.Comparison result = file.comparePages(true, proceed);
+        if (result.damagedPageCount > 0) {
+            reportRepair(
+                    name,
+                    "had damaged or missing pages (" + result.damagedPageCount
+                            + "), which were restored from the mirror");
+        }
+        if (isShortened) {
+            result.damagedCopyPageCount++;
+            DataDirectories.createPrivateDirectory(mirrorDirectory);
+            copyFile(name);
+        }
+        if (result.damagedCopyPageCount > 0) {
+            reportRepair(DIRECTORY_NAME + "/" + name + SUFFIX, "had damaged or missing pages, which were copied again");
+        }
+        return result;
+    }
+
+    /** Returns whether only the write-ahead log and the manifest are copied, for lack of space. */
+    boolean isReduced() {
+        return reduced;
+    }
+
+    synchronized void setReduced(boolean isReduced) throws IOException {
+        if (isReduced) {
+            reduced = true;
+            deleteCopies(Mirror::isBulkFile);
+            LOG.warn("{} is short of space, so its tables have no second copy until space is freed", directory);
+        } else {
+            collectBacklog();
+            reduced = false;
+        }
+    }
+
+    /** Returns the bytes of the data files that have no copy for lack of space or time, or after a failure. */
+    long countUncopiedBytes() throws IOException {
+        long byteCount = 0;
+        for (String name : reduced || hasLoggedFailure ? DataFile.listAllNames(directory) : backlogNames) {
+            byteCount += Math.max(0, createFile(name).countUncopiedBytes());
+        }
+        return byteCount;
+    }
+
+    @Override
+    public void close() throws IOException {
+        copyNewFiles();
+        manifestName = null;
+        for (MirroredFile file : filesByName.values()) {
+            file.closeFiles();
+        }
+    }
+
+    /** Returns null if there is no mirror, or CURRENT names another manifest. RocksDB starts a new one at each opening. */
+    private @Nullable String findMirroredManifest() throws IOException {
+        String mirrored = findNewestName(DataFile.MANIFEST);
+        String current = LogFileCheck.findCurrentName(directory);
+        return current == null || current.equals(mirrored) ? mirrored : null;
+    }
+
+    private @Nullable String findNewestName(DataFile kind) {
+        return filesByName.descendingKeySet().stream()
+                .filter(kind::matchesName)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void collectBacklog() throws IOException {
+        DataFile.listAllNames(directory).stream()
+                .filter(name -> isBulkFile(name) && createFile(name).countUncopiedBytes() > 0)
+                .forEach(backlogNames::add);
+    }
+
+    private void deleteCopies(Predicate<String> isSelected) throws IOException {
+        for (String name : listNames()) {
+            if (isSelected.test(name)) {
+                getFile(name).deleteCopy();
+                filesByName.remove(name);
+            }
+        }
+    }
+
+    /** Returns false for the small files that RocksDB keeps open for appending. */
+    static boolean isBulkFile(String name) {
+        return !DataFile.LOG.matchesName(name) && !DataFile.MANIFEST.matchesName(name);
+    }
+
+    private MirroredFile getFile(String name) {
+        return filesByName.computeIfAbsent(name, this::createFile);
+    }
+
+    private MirroredFile createFile(String name) {
+        return new MirroredFile(directory.resolve(name), mirrorDirectory.resolve(name + SUFFIX));
+    }
+
+    private void reportRepair(String subject, String detail) {
+        reporter.accept(new DamageReport(System.currentTimeMillis(), DamageReport.Outcome.REPAIRED, subject, detail));
+    }
+
+    private void logFailure(IOException failure) {
+        if (!hasLoggedFailure) {
+            hasLoggedFailure = true;
+            LOG.warn("cannot update {}, so new data may have no second copy: {}", mirrorDirectory, failure.toString());
+        }
+    }
+}
