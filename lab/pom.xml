@@ -68,7 +68,7 @@
                   </systemPropertyVariables>
                   <test>
                     BackdateAfterBanTest, DepartedServerTest, JoinTest, MembershipTest, ReadRightsTest, *Removal*Test,
-                    WithheldLeaveTest, BundleInviteeTest, EndedInviteTest, ForkedInviteTest, InviteResolutionTest,
+                    WithheldLeaveTest, BundleInviteeTest, DeclineTest, ForkedInviteTest, InviteResolutionTest,
                     InviteTest, HonestSealTest, ContestedErasureTest, ErasureEvidenceTest, Quarantine*Test,
                     ErasureTest, FormerMemberErasureTest, ProofNoticeTest, DiskLossTest, *RecoveryTest,
                     RecoveryPropertyTest, RestoredReopenerTest, UncomparedServerTest,

@@ -35,17 +35,16 @@ import org.dunmore.weft.federation.fanout.MemberAudit;
 import org.dunmore.weft.federation.fanout.TreeDissemination;
 import org.dunmore.weft.federation.fetch.SourceStatus;
 import org.dunmore.weft.federation.gateway.HolderCounter;
-import org.dunmore.weft.federation.gateway.InviteInbox;
-import org.dunmore.weft.federation.gateway.InviteRenewal;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
 import org.dunmore.weft.federation.gateway.JoinPrefetcher;
-import org.dunmore.weft.federation.gateway.MemberEventDelivery;
 import org.dunmore.weft.federation.gateway.Offers;
 import org.dunmore.weft.federation.gateway.OriginProbes;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.gateway.OwnEventDelivery;
+import org.dunmore.weft.federation.gateway.RemovalDelivery;
 import org.dunmore.weft.federation.gateway.RemovalSearch;
 import org.dunmore.weft.federation.gateway.Requests;
+import org.dunmore.weft.federation.invite.Invites;
 import org.dunmore.weft.federation.media.MediaFiles;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.peer.Connection;
@@ -65,7 +64,6 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
-import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
@@ -95,12 +93,11 @@ public final class Node implements Protocol, RoomGateway {
     private final HolderCounter holderCounter;
     private final JoinPrefetcher joinPrefetcher;
     private final JoinFetcher joinFetcher;
-    private final InviteInbox inviteInbox;
+    private final Invites invites;
     private final Outbox outbox;
     private final Pulls pulls;
     private final OwnEventDelivery ownEvents;
     private final Relays relays;
-    private final MemberEventDelivery memberEvents;
     private final Offers offers;
     private final OriginProbes originProbes;
     private final RemovalSearch removalSearch;
@@ -145,22 +142,14 @@ public final class Node implements Protocol, RoomGateway {
         joinFetcher = new JoinFetcher(context, peers, replicator, joinPrefetcher);
         holderCounter = new HolderCounter(
                 scheduler, peers.getDirectory().getPeer(context.getServerName()), replicator, requests);
-        inviteInbox = new InviteInbox(context);
-        memberEvents = new MemberEventDelivery(
-                context, peers.getDirectory(), outbox, new InviteRenewal(context, replicator, this));
+        invites = new Invites(context, peers, outbox, pulls, this);
+        new RemovalDelivery(context, outbox).startDelivery();
         offers = new Offers(context);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator);
         roomComparison = new RoomComparison(context, peers, replicator);
         bundles = new Bundles(
-                context,
-                peers.getDirectory(),
-                replicator,
-                inviteInbox,
-                memberEvents,
-                pulls,
-                recovery,
-                () -> requireNonNull(eraser));
+                context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
@@ -341,56 +330,50 @@ public final class Node implements Protocol, RoomGateway {
             return CompletableFuture.completedFuture(null);
         }
         return joinFetcher
-                .prepareJoin(roomId, userId, inviteInbox.listInvitingServers(userId, roomId), candidateServers)
-                .thenCompose(_ -> getInvites(userId).stream()
-                        .filter(invite -> invite.roomId().equals(roomId))
-                        .findAny()
-                        .map(invite -> joinFetcher.awaitInvite(roomId, userId, invite.eventId()))
+                .prepareJoin(roomId, userId, invites.listSourceNames(userId, roomId), candidateServers)
+                .thenCompose(_ -> invites.findInviteId(userId, roomId)
+                        .map(inviteId -> joinFetcher.awaitInvite(roomId, userId, inviteId))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
     @Override
-    public CompletableFuture<Void> prepareDecline(
-            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers) {
-        if (bundles.canAnswerInviteOffline(roomId, userId) && joinFetcher.holdsEvent(roomId, inviteId)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return joinFetcher.prepareDecline(roomId, userId, inviteId, invitingServers);
+    public void declineInvite(String userId, RoomId roomId) {
+        invites.declineInvite(userId, roomId);
     }
 
     @Override
     public List<RemoteInvite> getInvites(String userId) {
-        return inviteInbox.getInvites(userId);
+        return invites.listInvites(userId);
     }
 
     @Override
     public List<EndedInvite> listEndedInvites(String userId, int startNumber) {
-        return inviteInbox.listEndedInvites(userId, startNumber);
+        return List.of();
     }
 
     @Override
-    public void deleteInvite(String userId, RoomId roomId) {
-        inviteInbox.deleteInvite(userId, roomId);
+    public List<RoomId> listInviteRoomIds(String userId) {
+        return invites.listRoomIds(userId);
     }
 
     @Override
     public boolean isInviteWithdrawn(String userId, RoomId roomId) {
-        return inviteInbox.isInviteWithdrawn(userId, roomId);
+        return invites.isInviteWithdrawn(userId, roomId);
     }
 
     @Override
     public void setAccountPredicate(Predicate<String> hasAccount) {
-        inviteInbox.setAccountPredicate(hasAccount);
+        invites.setAccountPredicate(hasAccount);
     }
 
     @Override
     public List<UndeliveredInvite> listUndeliveredInvites(RoomId roomId) {
-        return memberEvents.listUndeliveredInvites(roomId);
+        return invites.listUndeliveredInvites(roomId);
     }
 
     @Override
     public void addInviteListener(Consumer<String> listener) {
-        inviteInbox.addListener(listener);
+        invites.addListener(listener);
     }
 
     @Override
@@ -452,6 +435,7 @@ public final class Node implements Protocol, RoomGateway {
             relays.handleConnected(connection);
             recovery.handleConnected(connection);
             ownEvents.handleConnected(connection);
+            invites.handleConnected(connection);
             outbox.handlePeerChanged(connection.getPeer());
         }
 
@@ -468,6 +452,7 @@ public final class Node implements Protocol, RoomGateway {
         public void onPeerChanged(Peer peer) {
             recovery.handlePeerChanged(peer);
             replicator.handlePeerChanged(peer);
+            invites.handlePeerChanged(peer);
             outbox.handlePeerChanged(peer);
         }
 
@@ -504,11 +489,9 @@ public final class Node implements Protocol, RoomGateway {
                 case Response response -> requests.handleResponse(connection, response);
                 case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);
-                case Invite invite -> inviteInbox.handleInvite(connection, invite);
+                case Message.InviteMessage invite -> invites.handleMessage(connection, invite);
                 case Message.RoomDigests digests -> roomComparison.handleDigests(connection, digests);
                 case RemovalHint hint -> removalSearch.handleHint(connection, hint);
-                case Message.InviteUpdate update -> inviteInbox.handleUpdate(connection, update.invite());
-                case Message.InviteRedaction redaction -> inviteInbox.handleRedaction(connection, redaction.invite());
                 case Message.ErasureRequest request -> requireNonNull(eraser).handleRequest(connection, request);
                 case Message.ProofListRequest request -> {
                     return requireNonNull(eraser).handleListRequest(connection, request);

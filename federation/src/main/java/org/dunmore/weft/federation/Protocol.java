@@ -27,6 +27,7 @@ public interface Protocol {
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,
             Message.Pull.FEATURE,
+            Message.InviteReport.FEATURE,
             PROOF_NOTICES_FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */

@@ -35,13 +35,8 @@ public interface RoomGateway {
      */
     CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers);
 
-    /**
-     * Like {@link #prepareJoin}, for the leave with which {@code userId} declines an invite. A decline must not make this
-     * server store a room of any size, so it fails with {@code FORBIDDEN} once the history proves long. It fails
-     * with {@code UNREACHABLE} while the history lacks {@code inviteId} and one of {@code invitingServers} may still have it.
-     */
-    CompletableFuture<Void> prepareDecline(
-            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers);
+    /** Ends the invite that {@link #getInvites} lists, and tells the room in the background, without fetching any of it. */
+    void declineInvite(String userId, RoomId roomId);
 
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);
@@ -52,10 +47,10 @@ public interface RoomGateway {
     /** Returns the latest withdrawn or answered remote invites of {@code userId} from {@code startNumber} on, in order. */
     List<EndedInvite> listEndedInvites(String userId, int startNumber);
 
-    /** Deletes a remote invite, after the user has joined or declined. */
-    void deleteInvite(String userId, RoomId roomId);
+    /** Returns the rooms for which other servers have reported a pending or a recently ended invite of {@code userId}. */
+    List<RoomId> listInviteRoomIds(String userId);
 
-    /** Returns whether this server no longer follows the room, and the invite that its copy has for {@code userId} has ended. */
+    /** Returns whether the invite that this server's copy of the room has for {@code userId} was declined, or has ended elsewhere. */
     boolean isInviteWithdrawn(String userId, RoomId roomId);
 
     /** Sets the test by which inviting servers are told whether a local user ID has an account. */

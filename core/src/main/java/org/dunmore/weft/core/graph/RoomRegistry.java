@@ -241,11 +241,16 @@ public final class RoomRegistry {
 
     /** Appends an erasure event with at most {@link ErasureEvents#MAX_PROOFS} proofs. Requires {@link #canMerge}. */
     public void authorErasure(Room room, Map<EventId, ErasureProof> proofsByTarget) {
+        authorErasure(room, ErasureEvents.createBody(proofsByTarget));
+    }
+
+    /** Appends the erasure event {@code body}. Requires {@link #canMerge}. */
+    public void authorErasure(Room room, EventBody body) {
         room.abortPendingImport();
         while (hasTooManyTips(room)) {
             authorMerge(room);
         }
-        authorWithoutSender(room, ErasureEvents.createBody(proofsByTarget));
+        authorWithoutSender(room, body);
     }
 
     public boolean hasAuthoredSinceStart(Room room) {

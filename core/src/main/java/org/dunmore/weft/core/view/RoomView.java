@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What clients are shown of a room: a function of its stored events, which docs/history.md defines. */
 public final class RoomView {
+    private final KeyValueStore store;
     private final Room room;
     private final VisibilitySettings visibilitySettings;
     private final HistoryOrder.Tables orderTables;
@@ -39,6 +40,7 @@ public final class RoomView {
     private boolean restricted;
 
     RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
+        this.store = store;
         this.room = room;
         shownLength = room.getLength();
         visibilitySettings = new VisibilitySettings(store, room);
@@ -92,7 +94,8 @@ public final class RoomView {
         updateState();
         StoredEvent event = room.getEvent(position);
         if (!event.isAccepted() || event.isMerge()) {
-            return null;
+            EventBody leave = findDecline(event);
+            return leave == null ? null : new ShownEvent(event, leave, null, false);
         }
         EventBody body = event.getBody();
         if (body.type().equals(EventTypes.REDACTION)) {
@@ -114,6 +117,21 @@ public final class RoomView {
             return null;
         }
         return annotateEvent(event, body, dependencies);
+    }
+
+    /** Returns the leave as which {@code event} is shown, if it publishes the decline of an invite. */
+    public @Nullable EventBody findDecline(StoredEvent event) {
+        return Declines.findLeave(store, event);
+    }
+
+    /** Returns the position of the event that publishes the decline of {@code event}, or -1 if that is no declined invite. */
+    public int findDeclinePosition(@Nullable StateEvent event) {
+        EventId eventId = Declines.findEventId(store, event);
+        return eventId == null ? -1 : room.findPosition(eventId);
+    }
+
+    public int getDeclineCount() {
+        return Declines.getCount(store, room);
     }
 
     /** Returns an accepted event with its redaction and label, even if timelines omit it: a void event may be state. */

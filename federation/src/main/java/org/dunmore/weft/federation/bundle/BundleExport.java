@@ -1,21 +1,18 @@
 package org.dunmore.weft.federation.bundle;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.gateway.InviteWithdrawals;
+import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Message;
@@ -45,12 +42,9 @@ public final class BundleExport {
     /** The rooms in which the recipient may need notices. */
     private final ArrayDeque<Room> noticeRooms = new ArrayDeque<>();
 
-    /** The invites that the bundle carries or withdraws. */
-    private final Set<EventId> inviteIds = new HashSet<>();
-
     private final ArrayDeque<Supplier<List<Message.Pull>>> pullParts;
 
-    private int inviteCount;
+    private final int inviteCount;
     private final boolean recipientHadLoss;
     private int proofCursor;
     private @Nullable OfflinePackExport currentRoom;
@@ -90,13 +84,10 @@ public final class BundleExport {
                     batch.forEach(payload::writeBytes);
                     records.add(new BundleRecord(BundleRecord.RECEIPTS, payload.toByteArray()));
                 });
-        List<Message> invites = bundles.memberEvents.collectPendingInvites(
+        InviteBundles.Contents invites = bundles.inviteBundles.collectContents(
                 serverName, message -> bundles.receipts.findPeerAnswer(serverName, message));
-        invites.forEach(invite -> records.add(BundleRecord.fromMessage(invite)));
-        invites.stream()
-                .filter(Message.Invite.class::isInstance)
-                .forEach(invite -> inviteIds.add(((Message.Invite) invite).eventId()));
-        inviteCount = invites.size();
+        invites.messages().forEach(message -> records.add(BundleRecord.fromMessage(message)));
+        inviteCount = invites.inviteCount();
     }
 
     /** Runs one slice, and returns the bundle's next bytes, which may be none. Returns null after the last. */
@@ -190,13 +181,6 @@ public final class BundleExport {
         }
         if (recipientHadLoss && !replica.isMember(serverName)) {
             proofRoomIds.add(replica.getRoom().getId());
-        }
-        for (Message.Invite withdrawal : InviteWithdrawals.listWithdrawals(replica.getRoom(), serverName)) {
-            if (!inviteIds.contains(withdrawal.eventId())
-                    && bundles.receipts.findPeerAnswer(serverName, withdrawal) == null) {
-                records.add(BundleRecord.fromMessage(withdrawal));
-                inviteCount++;
-            }
         }
         OfflinePackExport export = wholeHistory
                 ? OfflinePackExport.openExport(replica, serverName, List.of(), new int[0])

@@ -28,9 +28,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
 import org.dunmore.weft.federation.wire.Message.ErasureRequest;
-import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
-import org.dunmore.weft.federation.wire.Message.InviteUpdate;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +80,10 @@ public final class BundleImport {
     private @Nullable String packFailure;
     private @Nullable String failure;
     private boolean ended;
+
+    /** Whether the writer has asked for invite reports, which shows that it writes them too. */
+    private boolean hasInviteRequest;
+
     private int roomCount;
     private int packEventCount;
     private long newEventCount;
@@ -245,14 +247,10 @@ public final class BundleImport {
                     bundles.recovery.handleDescriptorOfOtherDisk();
                 }
             }
-            case Invite _, InviteUpdate _, Message.InviteRedaction _ -> {
-                InviteStatus status = bundles.receipts.applyOnce(writer, message);
-                if (status == InviteStatus.INBOX_FULL) {
-                    refusedInviteCount++;
-                } else if (status != null) {
-                    inviteCount++;
-                }
-            }
+            case Message.InviteReport report -> countInvite(bundles.inviteBundles.applyReport(writer, report));
+            case Message.InviteDecline decline -> bundles.inviteBundles.applyDecline(decline);
+            case Message.InviteMessage _
+            when !hasInviteRequest -> countInvite(bundles.receipts.applyOnce(writer, message));
             case ErasureRequest request -> {
                 finishRoom();
                 bundles.erasureReceipts.storeReceipt(
@@ -263,6 +261,12 @@ public final class BundleImport {
             case Message.Pull pull -> {
                 finishRoom();
                 bundles.pulls.applyBundleMessage(writer, pull);
+                if (pull.subject() == Message.PullSubject.INVITES
+                        && pull.step() == Message.PullStep.REQUEST
+                        && !hasInviteRequest) {
+                    hasInviteRequest = true;
+                    bundles.inviteBundles.applyRequest(writer, pull);
+                }
             }
             case Message.Heads heads -> {
                 finishRoom();
@@ -279,6 +283,14 @@ public final class BundleImport {
         return powerEventCoverage.computeIfAbsent(
                 new RoomVersion(room, room.getCurrentFrontier()),
                 _ -> bundles.holdings.holdsPowerEvents(room, requireNonNull(writerName)));
+    }
+
+    private void countInvite(@Nullable InviteStatus status) {
+        if (status == InviteStatus.INBOX_FULL) {
+            refusedInviteCount++;
+        } else if (status != null) {
+            inviteCount++;
+        }
     }
 
     private void startPack(String writer, byte[] bytes) {

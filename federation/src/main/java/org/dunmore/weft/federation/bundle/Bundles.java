@@ -6,8 +6,8 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.erasure.Eraser;
-import org.dunmore.weft.federation.gateway.InviteInbox;
-import org.dunmore.weft.federation.gateway.MemberEventDelivery;
+import org.dunmore.weft.federation.invite.InviteBundles;
+import org.dunmore.weft.federation.invite.Invites;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.pull.Pulls;
@@ -25,35 +25,34 @@ public final class Bundles {
     final Replicator replicator;
     final KnownHoldings holdings;
     final InviteReceipts receipts;
-    final MemberEventDelivery memberEvents;
+    final InviteBundles inviteBundles;
     final Pulls pulls;
     final Supplier<Eraser> eraser;
     final ErasureReceipts erasureReceipts;
     final RoomRecovery recovery;
     final RecoveryRequests recoveryRequests;
-    private final InviteInbox inbox;
+    private final Invites invites;
 
     public Bundles(
             NodeContext context,
             Directory directory,
             Replicator replicator,
-            InviteInbox inbox,
-            MemberEventDelivery memberEvents,
+            Invites invites,
             Pulls pulls,
             RoomRecovery recovery,
             Supplier<Eraser> eraser) {
         this.context = context;
         this.directory = directory;
         this.replicator = replicator;
-        this.inbox = inbox;
-        this.memberEvents = memberEvents;
+        this.invites = invites;
+        inviteBundles = invites.getBundles();
         this.pulls = pulls;
         this.eraser = eraser;
         this.recovery = recovery;
         recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
-        receipts = new InviteReceipts(context.store(), inbox);
+        receipts = new InviteReceipts(context.store(), inviteBundles);
     }
 
     /**
@@ -100,7 +99,7 @@ public final class Bundles {
                 && !replica.isJoined()
                 && holdings.hasStoredHeads(roomId)
                 && replica.getRoom().getCurrentState().getMembership(userId) == Membership.INVITE
-                && !inbox.isInviteWithdrawn(userId, roomId)
+                && !invites.isInviteWithdrawn(userId, roomId)
                 && replica.getMembers().stream().noneMatch(Peer::isConnected);
     }
 

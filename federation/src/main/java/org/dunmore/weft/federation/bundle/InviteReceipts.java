@@ -7,7 +7,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.gateway.InviteInbox;
+import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
@@ -17,7 +17,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answers to invites that bundles carried. This server's own answers go into its return bundles, and keep a repeated
+ * The answers to invites in bundles to and from earlier releases. This server's own answers go into its return bundles, and keep a repeated
  * import from restoring an invite that the user has declined.
  */
 final class InviteReceipts {
@@ -29,11 +29,11 @@ final class InviteReceipts {
             List.of(InviteStatus.STORED, InviteStatus.UNKNOWN_USER, InviteStatus.DROPPED, InviteStatus.WITHDRAWN);
 
     private final KeyValueStore store;
-    private final InviteInbox inbox;
+    private final InviteBundles invites;
 
-    InviteReceipts(KeyValueStore store, InviteInbox inbox) {
+    InviteReceipts(KeyValueStore store, InviteBundles invites) {
         this.store = store;
-        this.inbox = inbox;
+        this.invites = invites;
     }
 
     /** Applies an {@link Invite}, {@link InviteUpdate} or {@link InviteRedaction}, and returns the result, or null if it was applied before. */
@@ -45,12 +45,7 @@ final class InviteReceipts {
         if (store.get(key) != null) {
             return null;
         }
-        // Bundles arrive in any order, so none may bring back a text that a later one has removed.
-        InviteStatus status = switch (message) {
-            case InviteRedaction redaction -> inbox.applyRedaction(redaction.invite());
-            case InviteUpdate update -> inbox.applyUpdate(serverName, inbox.restrictToStoredCopy(update.invite()));
-            default -> inbox.applyInvite(serverName, inbox.restrictToStoredCopy((Invite) message));
-        };
+        InviteStatus status = invites.applyLegacyMessage(serverName, message);
         if (STATUSES.contains(status)) {
             store.put(key, new byte[] {(byte) STATUSES.indexOf(status)});
         }

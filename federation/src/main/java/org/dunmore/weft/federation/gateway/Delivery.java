@@ -17,6 +17,7 @@ public abstract class Delivery {
         /** A full inbox costs 32 invites of about 1 kB in 300 s, which is under 1 kbit/s. */
         INVITE(32, 2000, 300_000),
         INVITE_UPDATE(32, 2000, 300_000),
+        DECLINE(32, 2000, 300_000),
         PULL(32, 2000, 300_000),
         ERASURE_REQUEST(32, 2000, 300_000),
         PROOF_LIST_REQUEST(32, 2000, 300_000, Message.ProofListRequest.FEATURE),
@@ -44,7 +45,7 @@ public abstract class Delivery {
 
         /** Returns whether the recipient's features select the message, which must therefore wait for them. */
         boolean dependsOnFeatures() {
-            return this == PULL;
+            return this == PULL || this == INVITE || this == INVITE_UPDATE || this == DECLINE;
         }
     }
 

@@ -42,9 +42,6 @@ public final class JoinFetcher {
 
     private static final int MAX_WAITING_JOINS = 4096;
 
-    /** The history that a server stores to decline an invite: about 250 KB of ordinary messages. */
-    private static final int MAX_DECLINE_EVENT_COUNT = 5000;
-
     /** How long a join waits for the room's links to bring an invite that its server has delivered directly. */
     private static final long INVITE_TIMEOUT_MILLIS = 15_000;
 
@@ -140,7 +137,7 @@ public final class JoinFetcher {
     /** Asks {@code invitingServers}, whose invites of {@code userId} are pending, and then {@code candidateServers}. */
     public CompletableFuture<Void> prepareJoin(
             RoomId roomId, String userId, List<String> invitingServers, List<String> candidateServers) {
-        return fetchHistory(new Join(roomId, userId, invitingServers, candidateServers, null));
+        return fetchHistory(new Join(roomId, userId, invitingServers, candidateServers));
     }
 
     /** Completes once the room holds the event {@code inviteId} or admits {@code userId} without it, or after a timeout. */
@@ -172,16 +169,6 @@ public final class JoinFetcher {
         }
     }
 
-    public CompletableFuture<Void> prepareDecline(
-            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers) {
-        return fetchHistory(new Join(roomId, userId, invitingServers, List.of(), inviteId));
-    }
-
-    public boolean holdsEvent(RoomId roomId, EventId eventId) {
-        Room room = context.rooms().findRoom(roomId);
-        return room != null && room.findPosition(eventId) >= 0;
-    }
-
     private CompletableFuture<Void> fetchHistory(Join join) {
         if (isJoined(join.roomId)) {
             return CompletableFuture.completedFuture(null);
@@ -211,10 +198,6 @@ public final class JoinFetcher {
         private final List<String> invitingServers;
         private final List<String> candidateServers;
 
-        /** Null for a join. */
-        private final @Nullable EventId declinedInviteId;
-
-        private final int maxEventCount;
         private final long requestMillis;
 
         /** The time of the request, or the end of the last attempt that brought events. */
@@ -251,7 +234,6 @@ public final class JoinFetcher {
         private boolean anyForbidden;
         private boolean forbiddenByNamedServer;
         private boolean forbiddenByInviter;
-        private boolean anySourceLackedInvite;
         private boolean anyTransferBroke;
         private boolean hasPrefetched;
 
@@ -263,19 +245,12 @@ public final class JoinFetcher {
 
         private int attemptNumber;
 
-        Join(
-                RoomId roomId,
-                String userId,
-                List<String> invitingServers,
-                List<String> otherServers,
-                @Nullable EventId declinedInviteId) {
+        Join(RoomId roomId, String userId, List<String> invitingServers, List<String> otherServers) {
             this.roomId = roomId;
             this.userId = userId;
             this.invitingServers = invitingServers;
-            this.declinedInviteId = declinedInviteId;
             candidateServers = Stream.concat(invitingServers.stream(), otherServers.stream())
                     .toList();
-            maxEventCount = declinedInviteId == null ? Integer.MAX_VALUE : MAX_DECLINE_EVENT_COUNT;
             requestMillis = context.scheduler().getNow();
             progressMillis = requestMillis;
         }
@@ -306,9 +281,7 @@ public final class JoinFetcher {
         }
 
         private boolean isSameRequest(Join other) {
-            return other.userId.equals(userId)
-                    && other.candidateServers.equals(candidateServers)
-                    && Objects.equals(other.declinedInviteId, declinedInviteId);
+            return other.userId.equals(userId) && other.candidateServers.equals(candidateServers);
         }
 
         private void collectCandidates() {
@@ -332,9 +305,6 @@ public final class JoinFetcher {
             } else if (!peers.isStorageAvailable()) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.DISK_FULL, "no disk space for the history of " + roomId));
-            } else if (getRoomLength() > maxEventCount) {
-                finishJoin(new RemoteFailureException(
-                        RemoteFailureException.Reason.FORBIDDEN, roomId + " has over " + maxEventCount + " events"));
             } else if (!candidates.isEmpty()) {
                 triedPeers.add(candidates.element());
                 unreachedPeers.remove(candidates.element());
@@ -344,14 +314,14 @@ public final class JoinFetcher {
                 unreachedPeers.forEach(peer -> peers.getPlanner().requestConnection(peer, DialPriority.REQUIRED));
                 unreachedPeers.stream().filter(Peer::isConnected).findFirst().ifPresent(candidates::add);
                 context.scheduler().scheduleAction(context.scheduler().getNow() + POLL_MILLIS, this::tryNextCandidate);
-            } else if ((anyForbidden || anySourceLackedInvite) && awaitsInviteHolder()) {
+            } else if (anyForbidden && awaitsInviteHolder()) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.UNREACHABLE,
                         "no reachable server of room " + roomId + " has the invite of " + userId));
             } else if (anyForbidden) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.FORBIDDEN, userId + " may not join " + roomId));
-            } else if (isLastServer() || anySourceLackedInvite) {
+            } else if (isLastServer()) {
                 finishJoin(null);
             } else if (anyUnreachable) {
                 finishJoin(
@@ -447,10 +417,8 @@ public final class JoinFetcher {
 
         private void awaitConnection(Peer peer, long startMillis) {
             long now = context.scheduler().getNow();
-            if (peer.isConnected()
-                    && !hasPrefetched
-                    && maxEventCount == Integer.MAX_VALUE
-                    && prefetcher.mayHelp(peer)) {
+            if (peer.isConnected() && !hasPrefetched && prefetcher.mayHelp(peer)) {
+
                 hasPrefetched = true;
                 prefetcher.prefetchHistory(roomId, userId, peer, () -> {
                     progressMillis = context.scheduler().getNow();
@@ -501,8 +469,7 @@ public final class JoinFetcher {
         }
 
         private void scheduleCheck(Attempt attempt) {
-            long delayMillis = maxEventCount == Integer.MAX_VALUE ? CHECK_INTERVAL_MILLIS : POLL_MILLIS;
-            context.scheduler().scheduleAction(context.scheduler().getNow() + delayMillis, () -> {
+            context.scheduler().scheduleAction(context.scheduler().getNow() + CHECK_INTERVAL_MILLIS, () -> {
                 if (attemptNumber == attempt.number) {
                     checkAttempt(attempt, context.scheduler().getNow());
                 }
@@ -515,9 +482,7 @@ public final class JoinFetcher {
             long eventlessMillis = now - attempt.lastEventMillis;
             boolean stalled =
                     Math.min(eventlessMillis, now - subscription.getIdleSinceMillis()) >= STALL_TIMEOUT_MILLIS;
-            if (getRoomLength() > maxEventCount) {
-                subscription.endJoinFetch(null);
-            } else if (getRoomLength() > attempt.roomLength) {
+            if (getRoomLength() > attempt.roomLength) {
                 progressMillis = now;
                 scheduleCheck(new Attempt(attempt.link, attempt.number, getRoomLength(), now));
             } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS
@@ -668,12 +633,7 @@ public final class JoinFetcher {
             if (room != null
                     && (room.getServers().isJoined(source.getName())
                             || (!anyForbidden && getAdmittingServers().contains(source.getName())))) {
-                if (declinedInviteId != null && !holdsEvent(roomId, declinedInviteId) && awaitsInviteHolder()) {
-                    anySourceLackedInvite = true;
-                    tryNextCandidate();
-                } else {
-                    finishJoin(null);
-                }
+                finishJoin(null);
             } else {
                 addReferrals(getAdmittingServers());
                 tryNextCandidate();

@@ -47,7 +47,7 @@ public final class OfflinePackExport {
     public static @Nullable OfflinePackExport openExport(
             RoomReplica replica, String serverName, List<Head> peerHeads, int[] heldPositions) {
         Room room = replica.getRoom();
-        ReadRights rights = new ReadRights(room);
+        ReadRights rights = new ReadRights(replica.getLocalRoom().context().store(), room);
         rights.refreshState();
         Set<String> admittingServers = rights.getAdmittingServers();
         if (admittingServers.contains(serverName)

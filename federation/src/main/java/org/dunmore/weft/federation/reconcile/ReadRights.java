@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Removals;
@@ -17,6 +18,8 @@ import org.dunmore.weft.core.graph.RoomServers;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ForkedInvites;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class ReadRights {
     private static final Logger LOG = LoggerFactory.getLogger(ReadRights.class);
 
+    private final KeyValueStore store;
     private final Room room;
     private final ForkedInvites forkedInvites;
     private Set<String> joinedServers = Set.of();
@@ -49,7 +53,8 @@ final class ReadRights {
     /** The servers that {@link #reportUnsupportedVersion} has logged. */
     private final Set<String> reportedServers = new HashSet<>();
 
-    ReadRights(Room room) {
+    ReadRights(KeyValueStore store, Room room) {
+        this.store = store;
         this.room = room;
         forkedInvites = new ForkedInvites(room.getStateGraph());
     }
@@ -142,7 +147,9 @@ final class ReadRights {
             return false;
         }
         Membership membership = state.getMembership(userId);
-        return ((membership == Membership.INVITE && !forkedInvites.hasForkedInvite(state, userId))
+        return ((membership == Membership.INVITE
+                                && !Declines.isDeclined(store, state.get(EventTypes.MEMBER, userId))
+                                && !forkedInvites.hasForkedInvite(state, userId))
                         || (membership != Membership.BAN && state.getJoinRule().equals("public")))
                 && room.getServers().isFederated();
     }
@@ -150,8 +157,9 @@ final class ReadRights {
     /** Returns whether an invited user of {@code serverName} {@link #mayJoin}. */
     boolean hasInvitedUser(String serverName) {
         boolean[] invited = {false};
-        state.forEach(event ->
-                invited[0] |= event.getMembership() == Membership.INVITE && mayJoin(serverName, event.getStateKey()));
+        state.forEach(event -> invited[0] |= event.getMembership() == Membership.INVITE
+                && !Declines.isDeclined(store, event)
+                && mayJoin(serverName, event.getStateKey()));
         return invited[0];
     }
 

@@ -74,7 +74,7 @@ public final class RoomReplica {
         this.context = context;
         this.room = room;
         scheduler = context.scheduler();
-        rights = new ReadRights(room);
+        rights = new ReadRights(context.store(), room);
         sendLimit = new SendLimit(room, scheduler, durableLength, this::handleSynced);
 
         packs = new PackStore(

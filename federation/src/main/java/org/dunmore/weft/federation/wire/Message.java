@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.wire;
 import java.util.Arrays;
 import java.util.List;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
@@ -252,10 +253,55 @@ public sealed interface Message {
     /** Asks the receiver to fetch an event from the sender, which need not be a member. */
     record Offer(RoomId roomId, EventId eventId) implements RoomMessage {}
 
-    /** Tells a user's server of an invite, or of its end. The last element of {@code strippedState} is that event. */
-    record Invite(RoomId roomId, EventId eventId, List<EventBody> strippedState) implements RoomMessage {
+    /** A message that an {@link InviteReceipt} answers. */
+    sealed interface InviteMessage extends RoomMessage {
+        EventId getInviteId();
+    }
+
+    /** A message that adds to an {@link Invite}. */
+    sealed interface InviteEnvelope extends InviteMessage {
+        Invite invite();
+
+        @Override
+        default RoomId roomId() {
+            return invite().roomId();
+        }
+
+        @Override
+        default EventId getInviteId() {
+            return invite().eventId();
+        }
+    }
+
+    /**
+     * What the sender's copy of a room says about an invite. It stands until the sender's next report.
+     *
+     * @param version the number of state events in that copy, or the greatest integer if the invite was declined
+     * @param currentId the invite that the state has for the user, or null if {@code invite} has ended
+     * @param redactionCount how often text that the invite carries has been redacted
+     */
+    record InviteReport(
+            Invite invite, int version, @Nullable EventId currentId, int redactionCount) implements InviteEnvelope {
+        public static final String FEATURE = "invite-reports";
+    }
+
+    /** Asks a server that holds the room to publish {@code decline}. */
+    record InviteDecline(RoomId roomId, Decline decline) implements InviteMessage {
+        @Override
+        public EventId getInviteId() {
+            return decline.inviteId();
+        }
+    }
+
+    /** An invite or, between earlier releases, its final withdrawal. The last element of {@code strippedState} is that event. */
+    record Invite(RoomId roomId, EventId eventId, List<EventBody> strippedState) implements InviteMessage {
         public static final int MAX_STATE_EVENTS = 12;
         public static final int MAX_CONTENT_BYTES = 4096;
+
+        @Override
+        public EventId getInviteId() {
+            return eventId;
+        }
     }
 
     /**
@@ -267,24 +313,14 @@ public sealed interface Message {
     record Receipt(RoomId roomId, EventId eventId, boolean settled, List<EventId> tips) implements Answer {}
 
     /** Replaces the receiver's copy of {@code invite}, if it still has one. */
-    record InviteUpdate(Invite invite) implements RoomMessage {
-        @Override
-        public RoomId roomId() {
-            return invite.roomId();
-        }
-    }
+    record InviteUpdate(Invite invite) implements InviteEnvelope {}
 
     /** From any server: redacts each event of the receiver's copy of {@code invite} that differs from this version. */
-    record InviteRedaction(Invite invite) implements RoomMessage {
+    record InviteRedaction(Invite invite) implements InviteEnvelope {
         public static final String FEATURE = "invite-redactions";
-
-        @Override
-        public RoomId roomId() {
-            return invite.roomId();
-        }
     }
 
-    /** Answers an {@link Invite}, {@link InviteUpdate} or {@link InviteRedaction}, once its effect is durable. */
+    /** Answers an {@link InviteMessage}, once its effect is durable. */
     record InviteReceipt(RoomId roomId, EventId eventId, InviteStatus status) implements Answer {}
 
     /**

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
@@ -140,6 +141,13 @@ public final class MessageCodec {
             case Invite m -> writeInvite(m, writeHeader(27, m, out));
             case Message.InviteUpdate m -> writeInvite(m.invite(), writeHeader(40, m, out));
             case Message.InviteRedaction m -> writeInvite(m.invite(), writeHeader(59, m, out));
+            case Message.InviteReport m -> {
+                writeInvite(m.invite(), writeHeader(113, m, out));
+                out.writeVarint(m.version())
+                        .writeList(Stream.ofNullable(m.currentId()).toList(), EventId::write)
+                        .writeVarint(m.redactionCount());
+            }
+            case Message.InviteDecline m -> m.decline().write(writeHeader(114, m, out));
             case Message.InviteReceipt m ->
                 writeEnum(
                         m.status(),
@@ -324,6 +332,10 @@ public final class MessageCodec {
                         readEnum(Message.PullSubject.values(), in),
                         readEnum(Message.PullStep.values(), in),
                         in.readSizedBytes(Message.Pull.MAX_BYTES, "payload length"));
+            case 113 ->
+                new Message.InviteReport(
+                        readInvite(in), in.readVarint(), in.readBoolean() ? EventId.read(in) : null, in.readVarint());
+            case 114 -> new Message.InviteDecline(RoomId.read(in), Decline.read(in));
             default -> new Unknown(type);
         };
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
@@ -108,6 +109,9 @@ class MessageCodecTest {
             new Message.Relay(new RelayMessage.Close(3)),
             new Message.InviteReceipt(room, id, Message.InviteStatus.INBOX_FULL),
             new Message.InviteRedaction(new Invite(room, id, List.of())),
+            new Message.InviteReport(new Invite(room, id, List.of()), 7, id, 2),
+            new Message.InviteReport(new Invite(room, id, List.of()), Integer.MAX_VALUE, null, 0),
+            new Message.InviteDecline(room, new Decline(id, new byte[64], bytes)),
             new Message.Pull(room, Message.PullSubject.PROOFS, Message.PullStep.ANSWER, bytes),
             new Message.ErasureRequest(room, id, 604_800_000L, bytes),
             new Message.ProofListRequest(room, 7),

@@ -62,10 +62,14 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                             int position = node.getRooms()
                                     .authorEvent(room, createMemberBody(this, "join"))
                                     .getPosition();
-                            node.deleteInvite(id, roomId);
                             return new Result(room, position);
                         })
                 .thenApply(Result::getEventId);
+    }
+
+    /** Declines the invite that another server has reported, if there is one. */
+    public void declineInvite(RoomId roomId) {
+        server.getProcess().runTask(() -> server.getNode().declineInvite(id, roomId));
     }
 
     public CompletableFuture<EventId> leaveRoom(RoomId roomId) {

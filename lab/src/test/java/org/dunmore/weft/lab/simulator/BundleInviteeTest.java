@@ -9,7 +9,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bundles for server 2, which has no link. Servers 0 and 1 share a private room. */
 class BundleInviteeTest {
@@ -90,7 +89,6 @@ class BundleInviteeTest {
     }
 
     @Test
-    @ExpectedToFail("a withdrawal is final, and the inviter's server renews no invite that it never saw dropped")
     void droppedInviteReturnsWhenTheBanOfItsSenderIsCanceled() {
         Simulation simulation = fixture.simulation();
         fixture.setMembership(0, 3, "invite");

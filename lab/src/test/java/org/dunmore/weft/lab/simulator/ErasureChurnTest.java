@@ -15,7 +15,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.RoomGateway;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -130,23 +129,11 @@ class ErasureChurnTest {
 
         /** Declines the pending invite of {@code user}, if there is one. */
         private void leaveRoom(SimulatedUser user) {
-            List<RoomGateway.RemoteInvite> invites = user.server().getNode().getInvites(user.id());
-            CompletableFuture<Void> fetch = new CompletableFuture<>();
-            if (invites.isEmpty()) {
-                fetch.complete(null);
+            if (user.server().getNode().getInvites(user.id()).isEmpty()) {
+                addRequest(user + " leaves", user.leaveRoom(roomId));
             } else {
-                user.server()
-                        .getProcess()
-                        .runTask(() -> requests.add(user.server()
-                                .getNode()
-                                .prepareDecline(
-                                        roomId,
-                                        user.id(),
-                                        invites.getFirst().eventId(),
-                                        List.of(fixture.getServer(CREATOR).getName()))
-                                .thenRun(() -> simulation.scheduleAction(0, () -> fetch.complete(null)))));
+                user.declineInvite(roomId);
             }
-            var _ = fetch.thenRun(() -> addRequest(user + " leaves or declines", user.leaveRoom(roomId)));
         }
 
         private void setMembership(SimulatedUser target, String membership) {

@@ -9,8 +9,10 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
@@ -175,5 +177,18 @@ record Fixture(Simulation simulation, RoomId roomId) {
             }
         }
         return simulation.getNowMillis() - startMillis;
+    }
+
+    /** Returns whether server {@code index} holds the decline of the current invite of {@code invitee}. */
+    boolean isDeclined(int index, SimulatedUser invitee) {
+        return Declines.isDeclined(
+                getServer(index).getProcess().disk,
+                getRoom(index).getCurrentState().get(EventTypes.MEMBER, invitee.id()));
+    }
+
+    List<EventId> listInviteIds(int index) {
+        return getServer(index).getNode().getInvites(getUser(index).id()).stream()
+                .map(RoomGateway.RemoteInvite::eventId)
+                .toList();
     }
 }

@@ -1,7 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -57,16 +56,18 @@ class FormerMemberErasureTest {
     }
 
     @Test
-    void serverWhoseUserDeclinedGetsANotice() {
+    void serverWhoseUserDeclinedErasesWhatItHeldAndGetsNothingElse() {
+        EventId heldTarget = sendMessage(CREATOR);
         setMembership(DEPARTED, DEPARTED, "leave");
-        EventId target = sendMessage(CREATOR);
-        EventId inviteId = setMembership(CREATOR, DEPARTED, "invite");
-        prepareDecline(inviteId);
-        setMembership(DEPARTED, DEPARTED, "leave");
+        EventId laterId = sendMessage(CREATOR);
+        setMembership(CREATOR, DEPARTED, "invite");
+        fixture.getUser(DEPARTED).declineInvite(fixture.roomId());
 
-        redactEvent(target);
+        redactEvent(heldTarget);
 
-        assertThat(isErased(DEPARTED, target)).isTrue();
+        assertThat(fixture.isDeclined(CREATOR, fixture.getUser(DEPARTED))).isTrue();
+        assertThat(isErased(DEPARTED, heldTarget)).isTrue();
+        assertThat(fixture.hasEvent(DEPARTED, laterId)).isFalse();
     }
 
     @Test
@@ -85,27 +86,6 @@ class FormerMemberErasureTest {
         redactEvent(target);
 
         assertThat(isErased(DEPARTED, target)).isTrue();
-    }
-
-    /** The creator's kick is the withdrawal that the inviter's server writes for a decline whose fetch was stopped. */
-    @Test
-    @ExpectedToFail("a withdrawn invite does not show the members that its server has fetched a part of the room")
-    void serverWhoseUserDeclinedALargeRoomGetsANotice() {
-        simulation.disableEventChecks();
-        setMembership(DEPARTED, DEPARTED, "leave");
-        EventId target = sendMessage(CREATOR);
-        fixture.sendMessages(CREATOR, 20_000);
-        EventId inviteId = setMembership(CREATOR, DEPARTED, "invite");
-        fixture.getNetwork()
-                .addLink(simulation.selectServers(CREATOR), simulation.selectServers(DEPARTED), 1_000_000, 50, 0);
-        assertThatThrownBy(() -> prepareDecline(inviteId)).cause().hasMessageContaining("has over 5000 events");
-        setMembership(CREATOR, DEPARTED, "leave");
-
-        redactEvent(target);
-
-        assertThat(isErased(DEPARTED, target))
-                .as("erased on the invitee's server")
-                .isTrue();
     }
 
     /** 40 notices exceed the recipient's window. */
@@ -178,16 +158,6 @@ class FormerMemberErasureTest {
                 .toList();
         setMembership(DEPARTED, DEPARTED, "leave");
         return missedIds;
-    }
-
-    private void prepareDecline(EventId inviteId) {
-        simulation.awaitResult(fixture.getServer(DEPARTED)
-                .getNode()
-                .prepareDecline(
-                        fixture.roomId(),
-                        fixture.getUser(DEPARTED).id(),
-                        inviteId,
-                        List.of(fixture.getServer(CREATOR).getName())));
     }
 
     private EventId sendMessage(int index) {

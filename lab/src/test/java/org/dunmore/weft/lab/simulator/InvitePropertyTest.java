@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -10,7 +11,7 @@ import org.dunmore.weft.core.auth.Membership;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** After random invites, removals, demotions and splits, a user has an invite exactly if the resolved state has one. */
+/** After random invites, declines, removals, demotions, restores and splits, a user has an invite exactly if the resolved state has one. */
 class InvitePropertyTest {
     private static final int MEMBER_COUNT = 3;
 
@@ -27,11 +28,30 @@ class InvitePropertyTest {
         List<SimulatedUser> invitees = IntStream.range(0, 3)
                 .mapToObj(index -> fixture.getServer(MEMBER_COUNT).getUser("invitee" + index))
                 .toList();
+        Map<Integer, SimulatedServer.Snapshot> backups = new HashMap<>();
         for (int step = 0; step < 60; step++) {
             SimulatedUser sender = fixture.getUser(random.nextInt(MEMBER_COUNT));
             SimulatedUser invitee = invitees.get(random.nextInt(invitees.size()));
             // A request that the sender's state does not authorize fails without an effect.
-            var _ = switch (random.nextInt(10)) {
+            var _ = switch (random.nextInt(14)) {
+                case 10 -> {
+                    invitee.declineInvite(fixture.roomId());
+                    yield null;
+                }
+                case 11 -> {
+                    int index = random.nextInt(MEMBER_COUNT + 1);
+                    SimulatedServer.Snapshot backup =
+                            backups.put(index, fixture.getServer(index).takeSnapshot());
+                    fixture.restartServer(index, server -> {
+                        if (index == MEMBER_COUNT && random.nextBoolean()) {
+                            server.wipeDisk();
+                        } else if (backup != null) {
+                            server.restoreBackup(backup);
+                        }
+                    });
+                    yield null;
+                }
+                case 12 -> step < 40 ? null : fixture.getUser(2).leaveRoom(fixture.roomId());
                 case 0, 1 -> {
                     fixture.getNetwork().healNetwork();
                     fixture.splitNetwork(random.nextInt(MEMBER_COUNT + 1));
@@ -53,11 +73,12 @@ class InvitePropertyTest {
         fixture.getNetwork().healNetwork();
         simulation.runFor(2 * Simulation.CONVERGENCE_MILLIS);
 
+        assertThat(fixture.getServer(MEMBER_COUNT).findRoom(fixture.roomId())).isNull();
         for (SimulatedUser invitee : invitees) {
             Membership membership = fixture.getRoom(0).getCurrentState().getMembership(invitee.id());
             assertThat(invitee.server().getNode().getInvites(invitee.id()))
                     .as("the invites of %s, whose membership is %s", invitee, membership)
-                    .hasSize(membership == Membership.INVITE ? 1 : 0);
+                    .hasSize(membership == Membership.INVITE && !fixture.isDeclined(0, invitee) ? 1 : 0);
         }
     }
 }

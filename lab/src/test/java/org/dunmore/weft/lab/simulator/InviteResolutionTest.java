@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a merge, the invitee on server 2 has the invite of the resolved state, and no other. Servers 0 and 1 are members. */
 class InviteResolutionTest {
@@ -45,7 +44,6 @@ class InviteResolutionTest {
     }
 
     @Test
-    @ExpectedToFail("only the sender of a withdrawn invite writes it again, and that user has left")
     void inviteOfADepartedSenderReturnsWhenItsWithdrawalIsCanceled() {
         fixture.awaitEvent(1, setModeratorLevel(50));
         fixture.awaitEvent(0, fixture.setMembership(1, 2, "invite"));
@@ -77,17 +75,18 @@ class InviteResolutionTest {
         assertThat(listInviteIds()).isEmpty();
     }
 
-    @Test
-    void canceledInviteOfABannedUserLeavesTheValidOne() {
-        fixture.splitNetwork(1);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void canceledInviteOfABannedUserLeavesTheValidOne(boolean isValidFirst) {
+        fixture.splitNetwork(isValidFirst ? 1 : 0);
         fixture.setMembership(0, 1, "ban");
         EventId valid = fixture.setMembership(0, 2, "invite");
-        simulation.runFor(10_000);
         EventId canceled = fixture.setMembership(1, 2, "invite");
+        simulation.runFor(10_000);
         fixture.getNetwork().healNetwork();
-        fixture.splitNetwork(0);
+        fixture.splitNetwork(isValidFirst ? 0 : 1);
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
-        assertThat(listInviteIds()).containsExactly(canceled);
+        assertThat(listInviteIds()).containsExactly(isValidFirst ? valid : canceled);
         fixture.restartServer(2, _ -> {});
 
         healNetwork();

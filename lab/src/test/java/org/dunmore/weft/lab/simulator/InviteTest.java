@@ -129,7 +129,7 @@ class InviteTest {
         simulation.addFrameListener((_, _, frame) -> sent.add(MessageCodec.decode(frame)));
 
         simulation.runFor(600_000);
-        assertThat(sent).filteredOn(Message.Invite.class::isInstance).hasSizeBetween(1, 100);
+        assertThat(sent).filteredOn(Message.InviteReport.class::isInstance).hasSizeBetween(1, 100);
 
         assertThat(listInvites(fixture.getUser(1))).hasSize(1);
         fixture.setMembership(0, 1, "leave");

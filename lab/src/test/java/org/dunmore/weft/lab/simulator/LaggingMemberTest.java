@@ -3,8 +3,8 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -53,26 +53,29 @@ class LaggingMemberTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"invite", "public"})
-    void declineCanBeRetried(String joinRule) {
-        EventId inviteId = inviteInASplit(joinRule);
-
-        assertFailure(startDecline(inviteId), Reason.UNREACHABLE);
+    void declineWaitsForAServerThatHoldsTheInvite(String joinRule) {
+        inviteInASplit(joinRule);
+        fixture.getUser(2).declineInvite(fixture.roomId());
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
         healNetwork();
-        simulation.awaitResult(startDecline(inviteId));
-        assertThat(fixture.hasEvent(2, inviteId)).isTrue();
+
+        assertThat(fixture.isDeclined(1, fixture.getUser(2))).isTrue();
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
     }
 
     @Test
-    void declineEndsIfTheInvitersServerHasLostTheInvite() {
-        SimulatedServer.Snapshot snapshot = fixture.getServer(0).takeSnapshot();
-        EventId inviteId = inviteInASplit("public");
-        fixture.restartServer(0, server -> server.restoreDisk(snapshot));
-        healNetwork();
+    void memberWritesTheLeaveOnceItsRoomHasTheDeclinedInvite() {
+        inviteInASplit("public");
+        simulation.awaitResult(fixture.getServer(2).getUser("first").joinRoom(fixture.roomId(), fixture.getServer(1)));
+        fixture.getUser(2).declineInvite(fixture.roomId());
+        simulation.runFor(1000);
+        fixture.restartServer(2, _ -> {});
 
-        simulation.awaitResult(startDecline(inviteId));
+        BundleTransport.importBundle(fixture, 1, BundleTransport.exportBundle(fixture, 0, 1, false));
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
-        assertThat(fixture.hasEvent(2, inviteId)).isFalse();
+        assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.LEAVE);
     }
 
     private EventId inviteInASplit(String joinRule) {
@@ -97,16 +100,6 @@ class LaggingMemberTest {
 
     private CompletableFuture<EventId> startJoin() {
         return fixture.getUser(2).joinRoom(fixture.roomId());
-    }
-
-    private CompletableFuture<Void> startDecline(EventId inviteId) {
-        return fixture.getServer(2)
-                .getNode()
-                .prepareDecline(
-                        fixture.roomId(),
-                        fixture.getUser(2).id(),
-                        inviteId,
-                        List.of(fixture.getServer(0).getName()));
     }
 
     private void assertFailure(CompletableFuture<?> request, Reason expected) {

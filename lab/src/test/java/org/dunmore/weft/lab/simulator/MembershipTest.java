@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
@@ -143,28 +142,6 @@ class MembershipTest {
         fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
         fixture.awaitConvergence(0, 1, 2);
         assertThat(fixture.getMembership(1, 2)).isEqualTo(Membership.JOIN);
-    }
-
-    @Test
-    void declineStopsFetchingALongHistory() {
-        Simulation simulation = new Simulation(1, 2);
-        simulation.disableEventChecks();
-        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 1_000_000, 50, 0);
-        Fixture fixture = Fixture.createFixture(simulation, 1);
-        simulation.awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 20_000, 100));
-        EventId invite = fixture.setMembership(0, 1, "invite");
-
-        CompletableFuture<Void> fetch = fixture.getServer(1)
-                .getNode()
-                .prepareDecline(
-                        fixture.roomId(),
-                        fixture.getUser(1).id(),
-                        invite,
-                        List.of(fixture.getServer(0).getName()));
-
-        assertThatThrownBy(() -> simulation.awaitResult(fetch)).cause().hasMessageContaining("has over 5000 events");
-        simulation.runFor(60_000);
-        assertThat(fixture.getServer(1).getRoom(fixture.roomId()).getLength()).isBetween(5000, 15_000);
     }
 
     @Test

@@ -1,18 +1,15 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 2 names the features of a release that refuses the root of a ranked room. */
 class RoomVersionTest {
@@ -37,20 +34,15 @@ class RoomVersionTest {
     }
 
     @Test
-    @ExpectedToFail("a decline needs the room's history, which an earlier release may not fetch")
-    void earlierReleaseCanDeclineAnInviteToARankedRoom() {
+    void declineNeedsNoSupportForTheRoomVersion() {
         Fixture fixture = Fixture.createFixture(simulation.setRoomVersion(RoomVersion.WEFT_1), 2);
-        EventId inviteId = fixture.setMembership(0, OUTDATED, "invite");
+        fixture.setMembership(0, OUTDATED, "invite");
         simulation.runFor(5000);
 
-        assertThatCode(() -> simulation.awaitResult(invitee.server()
-                        .getNode()
-                        .prepareDecline(
-                                fixture.roomId(),
-                                invitee.id(),
-                                inviteId,
-                                List.of(fixture.getServer(0).getName()))))
-                .doesNotThrowAnyException();
+        invitee.declineInvite(fixture.roomId());
+        simulation.runFor(5000);
+
+        assertThat(fixture.isDeclined(1, invitee)).isTrue();
     }
 
     @Test

@@ -82,7 +82,6 @@ class StateMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("each undelivered invite is an object in the outbox")
     void undeliveredInvitesTakeBoundedHeap() {
         fixture = createFixture(Simulation::disableEventChecks);
         assertBoundedGrowth(

@@ -15,14 +15,20 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class UntrustedClaimTest {
     /** Server 2 has never been in the room. It sends the invite to a room of its own under that room's ID. */
     @Test
-    @ExpectedToFail("the invitee's server cannot verify an invite, and keeps only the newest for a room")
     void serverOutsideARoomCannotReplaceAnInviteToIt() {
         Simulation simulation = new Simulation(1, 3);
         List<RoomId> roomIds = new ArrayList<>();
         Fixture.rewriteMessages(
                 simulation.getServer(2),
-                message -> message instanceof Message.Invite invite
-                        ? new Message.Invite(roomIds.getFirst(), invite.eventId(), invite.strippedState())
+                message -> message instanceof Message.InviteReport report
+                        ? new Message.InviteReport(
+                                new Message.Invite(
+                                        roomIds.getFirst(),
+                                        report.getInviteId(),
+                                        report.invite().strippedState()),
+                                Integer.MAX_VALUE,
+                                report.currentId(),
+                                1)
                         : message);
         Fixture fixture = Fixture.createFixture(simulation, 1);
         roomIds.add(fixture.roomId());
@@ -35,7 +41,7 @@ class UntrustedClaimTest {
 
         assertThat(fixture.getServer(1).getNode().getInvites(fixture.getUser(1).id()))
                 .extracting(RoomGateway.RemoteInvite::eventId)
-                .contains(inviteId);
+                .containsExactly(inviteId);
     }
 
     /** Server 1 ignores the revocation of server 2, whose message cites an event that followed the revocation. */

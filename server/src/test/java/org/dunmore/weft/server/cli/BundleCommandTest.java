@@ -166,7 +166,11 @@ class BundleCommandTest extends FederationFixture {
         bob.post("/rooms/" + declinedRoomId + "/leave", Map.of());
         assertThat(importBundle("south", invites)).contains(" 0 invites");
         assertThat(bob.get("/sync").at("/rooms/invite")).isEmpty();
-        assertThat(transferBundle("south", "north")).contains("2 new events (0 already held)");
+        assertThat(transferBundle("south", "north")).contains("1 new events (0 already held)");
+        LocalFederation.waitUntil(() -> alice.get("/rooms/" + declinedRoomId + "/state/m.room.member/@bob:south")
+                .path("membership")
+                .asString()
+                .equals("leave"));
         assertThat(alice.get("/rooms/" + roomId + "/joined_members")
                         .path("joined")
                         .propertyNames())

@@ -111,6 +111,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
         gateway.replicatedStore = new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null);
+        gateway.observeRooms(rooms);
         api = new ClientApi(new ServerContext(
                 config,
                 serverName,

@@ -13,11 +13,16 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.RoomGateway.EndedInvite;
+import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
+import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
@@ -71,9 +76,17 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public CompletableFuture<Void> prepareDecline(
-            RoomId roomId, String userId, EventId inviteId, List<String> invitingServers) {
-        return prepareJoin(roomId, userId, invitingServers);
+    public List<RoomId> listInviteRoomIds(String userId) {
+        return getInvites(userId).stream().map(RemoteInvite::roomId).toList();
+    }
+
+    /** A user's own member event ends the invite, as in the real gateway. */
+    void observeRooms(RoomRegistry rooms) {
+        rooms.addTypeListener(EventTypes.MEMBER, (room, event) -> {
+            if (event.getSender().equals(event.getBody().stateKey())) {
+                declineInvite(event.getSender(), room.getId());
+            }
+        });
     }
 
     @Override
@@ -93,7 +106,7 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
-    public void deleteInvite(String userId, RoomId roomId) {
+    public void declineInvite(String userId, RoomId roomId) {
         invitesByUser
                 .getOrDefault(userId, new ArrayList<>())
                 .removeIf(invite -> invite.roomId().equals(roomId));

@@ -4,13 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
@@ -107,39 +104,7 @@ class MembershipTest {
         bo.post("/rooms/" + UNKNOWN_ROOM + "/forget", "{}").assertError(400, "M_UNKNOWN");
         bo.post("/rooms/" + UNKNOWN_ROOM + "/leave", "{}").assertBody("{}");
         assertThat(server.gateway.getInvites(bo.id)).isEmpty();
-        assertThat(server.gateway.lastCandidateServers).containsExactly("c.test");
-    }
-
-    @Test
-    void declineWithoutTheWholeHistoryIsHiddenAndWrittenOnceTheServerFollowsTheRoom() {
-        String publicRoomId = amal.createRoom("{'preset':'public_chat'}");
-        amal.changeMembership(publicRoomId, "invite", bo.id).assertOk();
-        Room room = server.getRoom(publicRoomId);
-        StoredEvent invite = room.getEvent(room.getLength() - 1);
-        amal.post("/rooms/" + publicRoomId + "/leave", "{}").assertOk();
-        server.gateway.addInvite(bo.id, room.getId(), invite.getId(), invite.getBody());
-        server.gateway.joinOutcome = CompletableFuture.failedFuture(
-                new RemoteFailureException(RemoteFailureException.Reason.FORBIDDEN, "the history is too long"));
-
-        bo.post("/rooms/" + publicRoomId + "/leave", "{'reason':'busy'}").assertOk();
-        assertThat(room.getCurrentState().getMembership(bo.id)).isEqualTo(Membership.INVITE);
-        assertThat(bo.get("/sync").assertOk().at("/rooms/invite")).isEmpty();
-
-        server.gateway.joinOutcome = CompletableFuture.completedFuture(null);
-        amal.joinRoom(publicRoomId).assertOk();
-        ApiFixture.runOnLoop(server::restartServer);
-        assertThat(bo.get("/sync").assertOk().at("/rooms/invite")).isEmpty();
-        assertThat(server.getStateContent(publicRoomId, EventTypes.MEMBER, bo.id))
-                .isEqualTo("{'membership':'leave','reason':'busy'}");
-    }
-
-    @Test
-    void joinDeletesARemoteInvite() {
-        amal.changeMembership(roomId, "invite", bo.id).assertOk();
-        server.gateway.addInvite(bo.id, RoomId.parse(roomId), EventId.ZERO, EventBody.MERGE);
-        server.gateway.hidesInvites = true;
-        bo.joinRoom(roomId).assertOk();
-        assertThat(server.gateway.invitesByUser.get(bo.id)).isEmpty();
+        assertThat(server.gateway.lastCandidateServers).isEmpty();
     }
 
     @Test

@@ -7,7 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.federation.gateway.StrippedState;
+import org.dunmore.weft.federation.invite.StrippedState;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -120,46 +120,6 @@ class PendingInviteTest {
         server.storageAvailable = true;
         ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
         ApiFixture.awaitScheduledTasks(10);
-        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
-                .isEqualTo(Membership.LEAVE);
-    }
-
-    @Test
-    void declineEndsAConcurrentInviteThatWonInResolution() {
-        ApiFixture otherServer = new ApiFixture("b.test");
-        ApiFixture.User cai = otherServer.registerUser("cai");
-        String roomId = amal.createRoom("{'preset':'public_chat','power_level_content_override':{'invite':0}}");
-        otherServer.pullFrom(server, roomId);
-        cai.joinRoom(roomId).assertOk();
-        server.pullFrom(otherServer, roomId);
-        cai.changeMembership(roomId, "invite", bo.id).assertOk();
-        amal.changeMembership(roomId, "ban", cai.id).assertOk();
-        amal.changeMembership(roomId, "invite", bo.id).assertOk();
-        Room otherRoom = otherServer.getRoom(roomId);
-        StoredEvent canceled = otherRoom.getEvent(otherRoom.getLength() - 1);
-        server.pullFrom(otherServer, roomId);
-        server.gateway.addInvite(bo.id, otherRoom.getId(), canceled.getId(), canceled.getBody());
-
-        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-
-        assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
-                .isEqualTo(Membership.LEAVE);
-    }
-
-    @Test
-    void declineWaitsForAnInviteThatAFollowedRoomLacks() {
-        ApiFixture otherServer = new ApiFixture("b.test");
-        ApiFixture.User cai = otherServer.registerUser("cai");
-        String roomId = cai.createRoom("{'preset':'public_chat'}");
-        server.pullFrom(otherServer, roomId);
-        amal.joinRoom(roomId).assertOk();
-        deliverInviteOfBo(otherServer, cai, roomId);
-        bo.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-
-        server.pullFrom(otherServer, roomId);
-        server.restartServer();
-        bo.get("/sync").assertOk();
-
         assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
                 .isEqualTo(Membership.LEAVE);
     }

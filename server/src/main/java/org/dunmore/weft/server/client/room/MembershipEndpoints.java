@@ -132,11 +132,6 @@ public final class MembershipEndpoints {
                 .thenAccept(room -> {
                     routes.requireValidToken(session.tokenHash());
                     memberships.joinRoom(room, session.userId(), parseReason(request));
-                })
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        memberships.handleFailedJoin(roomId, session.userId());
-                    }
                 });
         memberships.pendingJoins.addJoin(session.userId(), request.getPathParameter("roomId"), roomId, outcome);
         return outcome.thenApply(

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
@@ -36,10 +37,7 @@ public final class Memberships {
     private final Accounts accounts;
     private final Profiles profiles;
     private final JsonTable forgottenRooms;
-    private final DeclinedInvites declinedInvites;
-    private final RequestedWithdrawals requestedWithdrawals;
     private final DeferredLeaves deferredLeaves;
-    private final LostInviteQueries lostInviteQueries;
 
     public Memberships(
             ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles, RemoteQueries queries) {
@@ -50,9 +48,7 @@ public final class Memberships {
         pendingJoins = new PendingJoins(context);
         inviteeServers = new InviteeServers(context);
         forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
-        lostInviteQueries = new LostInviteQueries(context, queries);
-        requestedWithdrawals = new RequestedWithdrawals(context, new DeclineQueries(context, rooms, queries));
-        declinedInvites = new DeclinedInvites(context, rooms, requestedWithdrawals, lostInviteQueries);
+        new LegacyDeclines(context, rooms).addHandler(queries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::canBeMember);
         new DeactivatedMembers(context, accounts, this).startSweeps();
@@ -65,7 +61,7 @@ public final class Memberships {
 
     /** Returns whether the invite that the local state of {@code room} still has was declined or withdrawn. */
     public boolean isInviteDeclined(String userId, Room room) {
-        return declinedInvites.isDeclined(userId, room) || context.gateway().isInviteWithdrawn(userId, room.getId());
+        return context.gateway().isInviteWithdrawn(userId, room.getId());
     }
 
     /** Returns whether the user has forgotten the room and has not been invited or joined since. */
@@ -104,39 +100,24 @@ public final class Memberships {
         confirmJoin(room.getId(), userId);
     }
 
-    /** Ends the user's delivered invite in the background, if the inviter's server has lost it for good. */
-    void handleFailedJoin(RoomId roomId, String userId) {
-        findRemoteInvite(userId, roomId)
-                .ifPresent(invite -> lostInviteQueries.checkInvite(
-                        Identifiers.getServerName(
-                                invite.strippedState().getLast().sender()),
-                        roomId,
-                        userId,
-                        invite.eventId(),
-                        () -> {
-                            if (findRemoteInvite(userId, roomId)
-                                    .filter(listed -> listed.eventId().equals(invite.eventId()))
-                                    .isPresent()) {
-                                context.gateway().deleteInvite(userId, roomId);
-                            }
-                        }));
-    }
-
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
     void confirmJoin(RoomId roomId, String userId) {
         deferredLeaves.cancelLeave(roomId, userId);
     }
 
     CompletableFuture<Void> leaveRoom(RoomId roomId, String userId, @Nullable String reason) {
-        Optional<RoomGateway.RemoteInvite> invite = findRemoteInvite(userId, roomId);
-        if (invite.isPresent()) {
-            Room storedRoom = context.rooms().findRoom(roomId);
+        Room storedRoom = context.rooms().findRoom(roomId);
+        boolean hasEndedInvite = storedRoom == null
+                ? context.gateway().listInviteRoomIds(userId).contains(roomId)
+                        && !context.gateway().getRecovery().isRecovering(roomId)
+                : Declines.isDeclined(
+                        context.store(), storedRoom.getCurrentState().get(EventTypes.MEMBER, userId));
+        if (hasEndedInvite || findRemoteInvite(userId, roomId).isPresent()) {
             if (storedRoom != null) {
                 deferredLeaves.addLeave(storedRoom, userId, reason);
             }
-            declinedInvites.addDecline(userId, invite.get(), reason);
             pendingJoins.recordLeave(userId, roomId);
-            context.gateway().deleteInvite(userId, roomId);
+            context.gateway().declineInvite(userId, roomId);
             return CompletableFuture.completedFuture(null);
         }
         return rooms.prepareRoom(roomId).thenAccept(room -> {
@@ -185,27 +166,33 @@ public final class Memberships {
                 room.getStateGraph().getRoomVersion());
         if (sender.equals(target)
                 && Membership.parse(content.path("membership").stringValue("")) == Membership.JOIN
-                && !RoomAccess.isJoined(room, target)) {
-            requestedWithdrawals.requireArrival(room, target);
+                && Declines.isDeclined(context.store(), room.getCurrentState().get(EventTypes.MEMBER, target))
+                && !room.getCurrentState().getJoinRule().equals("public")) {
+            throw createInviteError(
+                    room,
+                    target,
+                    MatrixException.createForbiddenError(
+                            "user " + target + " has declined the invite, and the join rule requires a new one"));
         }
         StoredEvent event;
         try {
             event = rooms.authorEvent(room, sender, EventTypes.MEMBER, target, content);
         } catch (UnauthorizedException e) {
-            if (sender.equals(target) && awaitsInvite(room, target)) {
-                throw new RemoteFailureException(
-                        RemoteFailureException.Reason.UNREACHABLE,
-                        "room " + room.getId() + " has not yet received the invite of " + target);
-            }
-            throw e;
+            throw sender.equals(target) ? createInviteError(room, target, e) : e;
         }
-        if (sender.equals(target)) {
-            if (!RoomAccess.isJoined(room, target)) {
-                pendingJoins.recordLeave(target, room.getId());
-            }
-            context.gateway().deleteInvite(target, room.getId());
+        if (sender.equals(target) && !RoomAccess.isJoined(room, target)) {
+            pendingJoins.recordLeave(target, room.getId());
         }
         return event;
+    }
+
+    /** Returns {@code refusal}, or a retryable error if an invite that would authorize the user is on its way. */
+    private RuntimeException createInviteError(Room room, String userId, RuntimeException refusal) {
+        return awaitsInvite(room, userId)
+                ? new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE,
+                        "room " + room.getId() + " has not yet received the invite of " + userId)
+                : refusal;
     }
 
     /** Returns whether {@code room} lacks a delivered invite of {@code userId}, which its links can still bring. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
@@ -62,6 +63,10 @@ public final class RoomAccess {
 
     /** Returns the accepted event {@code eventId} of {@code room}, or throws {@link MatrixException}. */
     public static StoredEvent getEvent(Room room, String eventId) {
+        return getEvent(room, eventId, event -> !event.isMerge());
+    }
+
+    private static StoredEvent getEvent(Room room, String eventId, Predicate<StoredEvent> condition) {
         int position;
         try {
             position = room.findPosition(EventId.parse(eventId));
@@ -69,7 +74,7 @@ public final class RoomAccess {
             throw MatrixException.createInvalidParameterError("event ID: " + e.getMessage());
         }
         StoredEvent event = position < 0 ? null : room.getEvent(position);
-        if (event == null || !event.isAccepted() || event.isMerge()) {
+        if (event == null || !event.isAccepted() || !condition.test(event)) {
             throw createUnknownEventError(eventId);
         }
         return event;
@@ -77,11 +82,11 @@ public final class RoomAccess {
 
     /** Like {@link #getEvent}, but an event that {@code userId} may not see gives the same error as an unknown one. */
     public static StoredEvent getVisibleEvent(RoomView view, String userId, String eventId) {
-        StoredEvent event = getEvent(view.getRoom(), eventId);
-        if (!view.getAccess(userId).canSee(event.getPosition())) {
-            throw createUnknownEventError(eventId);
-        }
-        return event;
+        return getEvent(
+                view.getRoom(),
+                eventId,
+                event -> (!event.isMerge() || view.findDecline(event) != null)
+                        && view.getAccess(userId).canSee(event.getPosition()));
     }
 
     private static MatrixException createUnknownEventError(String eventId) {

@@ -57,13 +57,14 @@ final class ChunkCache {
     }
 
     /** Returns the state rows in a range of the log, and reads only the chunks that are not cached in {@code coding}. */
-    List<StateRow> findStateRows(Room room, ContentCoding coding, int startPosition, int endPosition) {
+    List<StateRow> findStateRows(RoomView view, ContentCoding coding, int startPosition, int endPosition) {
+        Room room = view.getRoom();
         List<StateRow> rows = new ArrayList<>();
         int length = RenderCache.CHUNK_LENGTH;
         for (int chunkStart = startPosition / length * length; chunkStart < endPosition; chunkStart += length) {
             Entry entry = entries.get(room.getNumber(), createKey(chunkStart, coding));
             if (entry == null) {
-                StateRow.collectRows(room, chunkStart, Math.min(chunkStart + length, endPosition), rows);
+                StateRow.collectRows(view, chunkStart, Math.min(chunkStart + length, endPosition), rows);
             } else {
                 rows.addAll(entry.chunk.stateRows());
             }
@@ -107,7 +108,7 @@ final class ChunkCache {
         for (int position = startPosition; position < startPosition + RenderCache.CHUNK_LENGTH; position++) {
             ShownEvent shown = view.showEvent(position, dependencies);
             if (shown == null || shown.body().isState()) {
-                StateRow.collectRows(view.getRoom(), position, position + 1, stateRows);
+                StateRow.collectRows(view, position, position + 1, stateRows);
             }
             if (shown == null) {
                 continue;

@@ -213,13 +213,12 @@ final class EventRenderer {
 
     private static @Nullable StateEvent findReplacedEvent(Room room, ShownEvent shown) {
         String stateKey = shown.body().stateKey();
-        return stateKey == null
-                ? null
-                : requireNonNull(room.getStateGraph()
-                                .getStateEvent(
-                                        shown.event().getFrontierAfter(),
-                                        shown.body().type(),
-                                        stateKey))
-                        .getReplacedEvent();
+        if (stateKey == null) {
+            return null;
+        }
+        StateEvent current = requireNonNull(room.getStateGraph()
+                .getStateEvent(shown.event().getFrontierAfter(), shown.body().type(), stateKey));
+        // A decline leaves its invite in the state.
+        return shown.event().isState() ? current.getReplacedEvent() : current;
     }
 }

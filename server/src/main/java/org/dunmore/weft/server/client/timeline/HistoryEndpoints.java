@@ -105,7 +105,7 @@ final class HistoryEndpoints {
                                     && filter.acceptsTypeAndSender(stateEvent.getType(), stateEvent.getSender())
                                     && filter.acceptsRoom(reader.getRoom().getId())),
                     stateEvent -> {
-                        RenderedEvent rendered = latestReader.readStateEvent(stateEvent.getPosition());
+                        RenderedEvent rendered = latestReader.readStateEvent(stateEvent);
                         if (filter.acceptsEvent(rendered)) {
                             latestReader.writeRoomEvent(rendered, output);
                         }

@@ -24,7 +24,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.gateway.StrippedState;
+import org.dunmore.weft.federation.invite.StrippedState;
 import org.dunmore.weft.federation.wire.Message;
 import org.jspecify.annotations.Nullable;
 

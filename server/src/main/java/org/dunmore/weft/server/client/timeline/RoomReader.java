@@ -61,6 +61,18 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
                 : 0;
     }
 
+    /** Returns the position of {@code event}, or that of its decline, which replaces it for clients. */
+    int getShownPosition(StateEvent event) {
+        int position = view.findDeclinePosition(event);
+        return position >= 0 && (access.isInRange(getRoom().getEvent(position)) || access.canSee(position))
+                ? position
+                : event.getPosition();
+    }
+
+    RenderedEvent readStateEvent(StateEvent event) {
+        return readStateEvent(getShownPosition(event));
+    }
+
     /** Returns an event of a state that this viewer may read, even if timelines do not show it. */
     RenderedEvent readStateEvent(int position) {
         RenderedEvent event = services.renderCache().getEvent(view, position);

@@ -6,6 +6,7 @@ import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.RoomView;
 
 /** The member counts and heroes of each room's current state, for clients that load members lazily. */
 final class RoomSummaries {
@@ -14,7 +15,7 @@ final class RoomSummaries {
     private final Int2ObjectMap<Summary> summariesByRoomNumber = new Int2ObjectOpenHashMap<>();
 
     /** {@code firstMembers} has one more user than there are heroes, because the viewer is not one. */
-    record Summary(int frontier, int joinedCount, int invitedCount, List<String> firstMembers) {
+    record Summary(int frontier, int declineCount, int joinedCount, int invitedCount, List<String> firstMembers) {
         List<String> getHeroes(Viewer viewer) {
             return firstMembers.stream()
                     .filter(userId -> !userId.equals(viewer.userId()))
@@ -32,20 +33,24 @@ final class RoomSummaries {
         }
     }
 
-    Summary getSummary(Room room) {
+    Summary getSummary(RoomView view) {
+        Room room = view.getRoom();
         Summary summary = summariesByRoomNumber.get(room.getNumber());
-        if (summary == null || summary.frontier != room.getCurrentFrontier()) {
-            summary = computeSummary(room);
+        if (summary == null
+                || summary.frontier != room.getCurrentFrontier()
+                || summary.declineCount != view.getDeclineCount()) {
+            summary = computeSummary(view);
             summariesByRoomNumber.put(room.getNumber(), summary);
         }
         return summary;
     }
 
-    private static Summary computeSummary(Room room) {
+    private static Summary computeSummary(RoomView view) {
+        Room room = view.getRoom();
         List<StateEvent> members = room.getStateGraph().createEventList();
         List<StateEvent> formerMembers = room.getStateGraph().createEventList();
         room.getCurrentState().forEach(event -> {
-            switch (event.getMembership()) {
+            switch (view.findDeclinePosition(event) < 0 ? event.getMembership() : Membership.LEAVE) {
                 case JOIN, INVITE -> members.add(event);
                 case LEAVE, BAN -> formerMembers.add(event);
                 case NONE, KNOCK -> {}
@@ -56,6 +61,11 @@ final class RoomSummaries {
                 .count();
         List<String> firstMembers = (members.size() > 1 ? members : formerMembers)
                 .stream().limit(HERO_COUNT + 1).map(StateEvent::getStateKey).toList();
-        return new Summary(room.getCurrentFrontier(), joinedCount, members.size() - joinedCount, firstMembers);
+        return new Summary(
+                room.getCurrentFrontier(),
+                view.getDeclineCount(),
+                joinedCount,
+                members.size() - joinedCount,
+                firstMembers);
     }
 }

@@ -319,7 +319,7 @@ final class RoomUpdate {
     }
 
     private void addEvent(int position, int heldEndPosition) {
-        StateRow.collectRows(room, position, position + 1, stateRows);
+        StateRow.collectRows(reader.view(), position, position + 1, stateRows);
         if (!reader.access().canSee(position)) {
             omitsUnreadableEvent |= !reader.access().isInRange(room.getEvent(position));
             replaceUnreadableRedaction(position, heldEndPosition);
@@ -460,7 +460,7 @@ final class RoomUpdate {
         if (options.state().lazyLoadMembers()) {
             state.addMembers(this::collectSenders, endPosition);
             if (reader.access().isJoined() && since.frontier() != room.getCurrentFrontier()) {
-                RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(room);
+                RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(reader.view());
                 state.addMembers(() -> newSummary.getHeroes(reader.viewer()), endPosition);
                 summary = newSummary;
             }

@@ -193,7 +193,7 @@ final class SearchResponse {
         }
         StateEvent event = stateEvents.next();
         if (RoomReader.isServedState(event)) {
-            reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output);
+            reader.writeRoomEvent(reader.readStateEvent(event), output);
         }
         if (output.getBytes().size() > MAX_BYTES_WITH_STATE) {
             throw MatrixException.createTooLargeError("with include_state the response exceeds " + MAX_BYTES_WITH_STATE

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
@@ -50,7 +51,7 @@ final class StateEndpoints {
             return Response.fromJson(readContent(reader, event));
         }
         JsonOutput output = new JsonOutput(512);
-        reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output);
+        reader.writeRoomEvent(reader.readStateEvent(event), output);
         return Response.fromJson(output.getBytes().toByteArray());
     }
 
@@ -61,9 +62,17 @@ final class StateEndpoints {
         AtomicInteger undoneCount = new AtomicInteger();
         HistoryToken point = HistoryToken.fromRequest(request, "at", true, reader);
         // Clients pass their latest sync token, which may precede the room's arrival on this server.
-        IntPredicate isLater = (point.equals(HistoryToken.fromLogPosition(0)) ? HistoryToken.UNBOUNDED : point)
-                .selectLaterPositions(reader)
-                .and(_ -> undoneCount.incrementAndGet() <= MAX_UNDONE_CHANGES);
+        IntPredicate followsPoint = (point.equals(HistoryToken.fromLogPosition(0)) ? HistoryToken.UNBOUNDED : point)
+                .selectLaterPositions(reader);
+        IntPredicate isLater = followsPoint.and(_ -> undoneCount.incrementAndGet() <= MAX_UNDONE_CHANGES);
+        ToIntFunction<StateEvent> positionGetter = event -> {
+            int position = reader.getShownPosition(event);
+            return position != event.getPosition()
+                            && followsPoint.test(position)
+                            && reader.access().canSee(position)
+                    ? event.getPosition()
+                    : position;
+        };
         // Given both, the specification asks for the members that satisfy either.
         Predicate<Membership> isSelected = membership -> excluded == Membership.NONE
                 ? included == Membership.NONE || membership == included
@@ -74,11 +83,19 @@ final class StateEndpoints {
                                 event -> event.getType().equals(EventTypes.MEMBER))
                         .stream()
                         .flatMap(event -> Stream.ofNullable(findEarlierVersion(reader, event, isLater)))
-                        .filter(event -> isSelected.test(event.getMembership()))
+                        .filter(event -> isSelected.test(
+                                positionGetter.applyAsInt(event) == event.getPosition()
+                                        ? event.getMembership()
+                                        : Membership.LEAVE))
                         .sorted(Comparator.comparingInt(StateEvent::getPosition))
                         .toList();
-        return StateStream.streamEvents(
-                request, reader, new JsonOutput(4096).beginObject().beginArray("chunk"), "]}", members);
+        JsonOutput output = new JsonOutput(4096).beginObject().beginArray("chunk");
+        return StateStream.streamValues(
+                request,
+                output,
+                "]}",
+                members,
+                event -> reader.writeRoomEvent(reader.readStateEvent(positionGetter.applyAsInt(event)), output));
     }
 
     Response getJoinedMembers(Request request) {
@@ -113,9 +130,7 @@ final class StateEndpoints {
     }
 
     private static JsonNode readContent(RoomReader reader, StateEvent event) {
-        return Json.MAPPER
-                .readTree(reader.readStateEvent(event.getPosition()).json())
-                .path("content");
+        return Json.MAPPER.readTree(reader.readStateEvent(event).json()).path("content");
     }
 
     private static Membership parseMembership(Request request, String parameterName) {

@@ -51,11 +51,7 @@ final class StateStream implements Response.ChunkSource {
     static Response streamEvents(
             Request request, RoomReader reader, JsonOutput output, String suffix, List<StateEvent> events) {
         return streamValues(
-                request,
-                output,
-                suffix,
-                events,
-                event -> reader.writeRoomEvent(reader.readStateEvent(event.getPosition()), output));
+                request, output, suffix, events, event -> reader.writeRoomEvent(reader.readStateEvent(event), output));
     }
 
     /** Like {@link #streamEvents}, with what {@code eventWriter} writes to {@code output} for each event, which may be nothing. */

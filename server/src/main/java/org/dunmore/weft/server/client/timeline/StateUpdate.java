@@ -96,7 +96,8 @@ final class StateUpdate {
 
     private void addRange(int startPosition, int endPosition) {
         target.forEach(event -> {
-            if (event.getPosition() >= startPosition && event.getPosition() < endPosition) {
+            int position = reader.getShownPosition(event);
+            if (position >= startPosition && position < endPosition) {
                 addEvent(event);
             }
         });
@@ -115,7 +116,7 @@ final class StateUpdate {
                 StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
                 if (newEvent == null) {
                     removedPositionsByKey.put(List.of(changed.getType(), changed.getStateKey()), changed.getPosition());
-                } else if (changed.getPosition() < endPosition
+                } else if (reader.getShownPosition(changed) < endPosition
                         && (!skipsMembers || !changed.getType().equals(EventTypes.MEMBER) || isEssential(changed))) {
                     addEvent(changed);
                 }
@@ -126,12 +127,13 @@ final class StateUpdate {
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
             ChunkCache chunkCache = reader.services().chunkCache();
-            for (StateRow row :
-                    chunkCache.findStateRows(room, options.coding(), cursor.correctionPosition(), endPosition)) {
+            for (StateRow row : chunkCache.findStateRows(
+                    reader.view(), options.coding(), cursor.correctionPosition(), endPosition)) {
                 StateEvent winner = target.get(row.type(), row.stateKey());
                 if (winner == null) {
                     addRemoval(row.type(), row.stateKey(), row.position());
-                } else if (winner.getPosition() != row.position() && winner.getPosition() < endPosition) {
+                } else if (reader.getShownPosition(winner) != row.position()
+                        && reader.getShownPosition(winner) < endPosition) {
                     addEvent(winner);
                 }
             }
@@ -165,7 +167,7 @@ final class StateUpdate {
                 ? target.get(
                         event.getType(), requireNonNull(event.getPackedBody().stateKey()))
                 : null;
-        return winner != null && winner.getPosition() == position;
+        return winner != null && reader.getShownPosition(winner) == position;
     }
 
     /** Puts {@code event} last among the rendered events. */
@@ -180,7 +182,7 @@ final class StateUpdate {
         for (StateRow row : rows) {
             StateEvent winner = target.get(row.type(), row.stateKey());
             int position = row.position();
-            if (winner != null && winner.getPosition() == position) {
+            if (winner != null && reader.getShownPosition(winner) == position) {
                 if (options.useStateAfter() || !shownPositions.contains(position)) {
                     addEvent(winner);
                 } else {
@@ -192,8 +194,9 @@ final class StateUpdate {
                     && shownPositions.contains(position)
                     && !options.useStateAfter()) {
                 boolean winnerFollows = winner != null
-                        && winner.getPosition() > position
-                        && (winner.getPosition() >= endPosition || shownPositions.contains(winner.getPosition()));
+                        && reader.getShownPosition(winner) > position
+                        && (reader.getShownPosition(winner) >= endPosition
+                                || shownPositions.contains(reader.getShownPosition(winner)));
                 correctionPosition = winnerFollows ? RoomCursor.NONE : position;
             }
         }
@@ -211,7 +214,8 @@ final class StateUpdate {
             if (stateKey != null && laterKeys.add(List.of(event.type(), stateKey))) {
                 StateEvent winner = target.get(event.type(), stateKey);
                 if (winner == null
-                        || (winner.getPosition() != event.position() && winner.getPosition() < endPosition)) {
+                        || (reader.getShownPosition(winner) != event.position()
+                                && reader.getShownPosition(winner) < endPosition)) {
                     return index + 1;
                 }
             }
@@ -231,7 +235,11 @@ final class StateUpdate {
                 event = event.getReplacedEvent();
             }
             if (event != null) {
-                addEvent(event);
+                addEvent(
+                        event,
+                        shownPositions.contains(reader.getShownPosition(event))
+                                ? event.getPosition()
+                                : reader.getShownPosition(event));
             }
         }
     }
@@ -240,7 +248,7 @@ final class StateUpdate {
     void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
         for (String userId : hasAllMembers ? List.<String>of() : userIds.get()) {
             StateEvent member = target.get(EventTypes.MEMBER, userId);
-            if (member != null && member.getPosition() < endPosition) {
+            if (member != null && reader.getShownPosition(member) < endPosition) {
                 addEvent(member);
             }
         }
@@ -249,16 +257,16 @@ final class StateUpdate {
     /** Renders the added events, and returns the cursor of a client that has received them. */
     RoomCursor.StateCursor renderEvents() {
         int byteCount = 0;
-        int[] eventIndexes = eventIndexesByPosition.values().toIntArray();
-        Arrays.sort(eventIndexes);
-        for (int eventIndex : eventIndexes) {
-            StateEvent event = room.getStateGraph().getEvent(eventIndex);
+        int[] positions = eventIndexesByPosition.keySet().toIntArray();
+        Arrays.sort(positions);
+        for (int position : positions) {
+            StateEvent event = room.getStateGraph().getEvent(eventIndexesByPosition.get(position));
             if (byteCount < MAX_BYTES || isEssential(event)) {
-                RenderedEvent rendered = reader.readStateEvent(event.getPosition());
+                RenderedEvent rendered = reader.readStateEvent(position);
                 byteCount += rendered.json().length;
                 addRenderedEvent(rendered);
             } else {
-                lowerResumePosition(event.getPosition());
+                lowerResumePosition(position);
             }
         }
         removedPositionsByKey.forEach((key, position) -> {
@@ -290,8 +298,12 @@ final class StateUpdate {
     }
 
     private void addEvent(StateEvent event) {
+        addEvent(event, reader.getShownPosition(event));
+    }
+
+    private void addEvent(StateEvent event, int position) {
         if (RoomReader.isServedState(event)) {
-            eventIndexesByPosition.put(event.getPosition(), event.getIndex());
+            eventIndexesByPosition.put(position, event.getIndex());
         }
     }
 

@@ -2,7 +2,6 @@ package org.dunmore.weft.server.client.room;
 
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -12,6 +11,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.federation.invite.InviteLineage;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Has the inviter's server withdraw a declined invite, if the invitee's server cannot fetch the history for a leave. */
-final class DeclineQueries {
-    private static final Logger LOG = LoggerFactory.getLogger(DeclineQueries.class);
+/** Withdraws an invite for a server of an earlier release, which signs no decline and cannot fetch a large room for a leave. */
+final class LegacyDeclines {
+    private static final Logger LOG = LoggerFactory.getLogger(LegacyDeclines.class);
     private static final String QUERY_TYPE = "decline";
 
     /** The invitee's own reason is omitted, because the event is in the inviter's name. */
@@ -31,35 +31,15 @@ final class DeclineQueries {
 
     private final ServerContext context;
     private final RoomAccess rooms;
-    private final RemoteQueries queries;
     private final Set<EventId> scheduledInviteIds = new HashSet<>();
 
-    DeclineQueries(ServerContext context, RoomAccess rooms, RemoteQueries queries) {
+    LegacyDeclines(ServerContext context, RoomAccess rooms) {
         this.context = context;
         this.rooms = rooms;
-        this.queries = queries;
-        queries.addHandler(QUERY_TYPE, this::answerQuery);
     }
 
-    /** {@code eventId} is the user's member event that has replaced the invite on the answering server, if any. */
-    record Answer(boolean isPending, @Nullable EventId eventId) {}
-
-    /** The inviter's server writes the withdrawal only if {@code isConfirmed}. */
-    CompletableFuture<Answer> sendQuery(
-            String serverName, RoomId roomId, String userId, EventId inviteId, boolean isConfirmed) {
-        return queries.sendQuery(
-                serverName,
-                QUERY_TYPE,
-                JsonFields.createObject()
-                        .put("room_id", roomId.toString())
-                        .put("user_id", userId)
-                        .put("event_id", inviteId.toString())
-                        .put("confirmed", isConfirmed),
-                answer -> {
-                    String eventId = answer.findString("event_id");
-                    return new Answer(
-                            answer.getBoolean("pending", false), eventId == null ? null : EventId.parse(eventId));
-                });
+    void addHandler(RemoteQueries queries) {
+        queries.addHandler(QUERY_TYPE, this::answerQuery);
     }
 
     private ObjectNode answerQuery(JsonFields query) {
@@ -81,7 +61,7 @@ final class DeclineQueries {
             // A query arrives in a task of the protocol, which must not append events.
             context.eventLoop().execute(() -> withdrawInvite(roomId, userId, inviteId));
         }
-        StateEvent replacement = room == null ? null : findReplacement(room, userId, inviteId);
+        StateEvent replacement = room == null ? null : InviteLineage.findSuccessor(room, userId, inviteId);
         return JsonFields.createObject()
                 .put(
                         "pending",
@@ -90,16 +70,6 @@ final class DeclineQueries {
                         "event_id",
                         replacement == null ? null : replacement.getId().toString())
                 .removeNulls();
-    }
-
-    /** Returns the event of the user's current lineage that directly follows the invite {@code inviteId}. */
-    static @Nullable StateEvent findReplacement(Room room, String userId, EventId inviteId) {
-        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        int position = room.findPosition(inviteId);
-        return member == null || position < 0 || !member.hasReplaced(position)
-                ? null
-                : member.skipInLineage(event -> event.getReplacedEvent() != null
-                        && event.getReplacedEvent().getPosition() > position);
     }
 
     private void withdrawInvite(RoomId roomId, String userId, EventId inviteId) {

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.gateway;
+package org.dunmore.weft.federation.invite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -82,5 +82,21 @@ public final class StrippedState {
     public static EventBody createMemberBody(String sender, String userId, Membership membership) {
         String content = "{\"membership\":\"" + membership.getJsonValue() + "\"}";
         return new EventBody(sender, EventTypes.MEMBER, userId, content.getBytes(UTF_8));
+    }
+
+    public static boolean isInvite(EventBody body) {
+        return body.isState()
+                && body.type().equals(EventTypes.MEMBER)
+                && Membership.parse(
+                                Contents.parseContent(body).path("membership").stringValue(""))
+                        == Membership.INVITE;
+    }
+
+    /** Returns an empty string unless the last stripped event is a member event. */
+    static String getInvitee(Invite invite) {
+        EventBody member = invite.strippedState().isEmpty()
+                ? EventBody.MERGE
+                : invite.strippedState().getLast();
+        return member.type().equals(EventTypes.MEMBER) ? requireNonNull(member.stateKey()) : "";
     }
 }

@@ -1,0 +1,84 @@
+package org.dunmore.weft.core.event;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.TrustRoot;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The statement of an invitee's server that its user has declined the invite {@code inviteId} (docs/invites.md). */
+public record Decline(EventId inviteId, byte[] signature, byte[] certificate) {
+    private static final byte[] SIGNATURE_CONTEXT = "weft decline v1\0".getBytes(UTF_8);
+
+    /** The content property of an erasure event that holds an encoded decline, in base64. */
+    private static final String PROPERTY = "decline";
+
+    public static Decline signDecline(ServerIdentity signer, EventId inviteId) {
+        return new Decline(
+                inviteId,
+                signer.signingKey().sign(getSignedBytes(inviteId)),
+                signer.certificate().encoded());
+    }
+
+    public static Decline read(ByteReader reader) {
+        return new Decline(
+                EventId.read(reader),
+                reader.readBytes(Ed25519.SIGNATURE_BYTES),
+                reader.readSizedBytes(ServerCertificate.MAX_BYTES, "certificate length"));
+    }
+
+    /** Returns the unverified decline in the erasure event {@code body}. Malformed content has none. */
+    public static @Nullable Decline parseBody(EventBody body) {
+        ObjectNode content = Json.parseObject(body.content());
+        if (content == null || !content.has(PROPERTY)) {
+            return null;
+        }
+        try {
+            return read(new ByteReader(
+                    Base64.getDecoder().decode(content.get(PROPERTY).stringValue(""))));
+        } catch (MalformedDataException | IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    public ByteWriter write(ByteWriter writer) {
+        return writer.writeBytes(inviteId.toBytes()).writeBytes(signature).writeSizedBytes(certificate);
+    }
+
+    /** Returns an erasure event, because earlier releases accept no other event with content and without a sender. */
+    public EventBody createBody() {
+        return new EventBody(
+                "",
+                EventTypes.ERASURE,
+                null,
+                Json.MAPPER.writeValueAsBytes(
+                        Map.of(PROPERTY, write(new ByteWriter()).toByteArray())));
+    }
+
+    /** Returns whether a certified key of the server of {@code userId} has signed this. */
+    public boolean isSignedFor(String userId, TrustRoot trustRoot) {
+        try {
+            ServerCertificate signer = trustRoot.verifyCertificate(certificate);
+            return Identifiers.isUserOfServer(userId, signer.name())
+                    && Ed25519.verifySignature(signer.key(), getSignedBytes(inviteId), signature);
+        } catch (MalformedDataException _) {
+            return false;
+        }
+    }
+
+    private static byte[] getSignedBytes(EventId inviteId) {
+        return new ByteWriter()
+                .writeBytes(SIGNATURE_CONTEXT)
+                .writeBytes(inviteId.toBytes())
+                .toByteArray();
+    }
+}

@@ -1,0 +1,96 @@
+package org.dunmore.weft.federation.invite;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.federation.invite.OutboundInvite.Progress;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.InviteReport;
+import org.dunmore.weft.federation.wire.Message.InviteStatus;
+import org.dunmore.weft.federation.wire.Message.Pull;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a bundle that is about invites. */
+public final class InviteBundles {
+    /** {@code inviteCount} counts the reports that the recipient is not known to hold. */
+    public record Contents(List<Message> messages, int inviteCount) {}
+
+    private final Invites invites;
+
+    InviteBundles(Invites invites) {
+        this.invites = invites;
+    }
+
+    /**
+     * Returns the request, the declines and the reports for {@code serverName}. Its release may be unknown, so each report
+     * comes in the earlier form too, unless {@code receiptFinder} returns the status with which a bundle has answered that.
+     */
+    public Contents collectContents(String serverName, Function<Message, @Nullable InviteStatus> receiptFinder) {
+        invites.indexer.indexChangedRooms();
+        List<Message> messages = new ArrayList<>();
+        messages.add(invites.pulls.createBundleRequest(serverName));
+        messages.addAll(invites.declineSender.listMessages(serverName));
+        int inviteCount = 0;
+        for (OutboundInvite invite : invites.outbound.listInvites(serverName, Progress.values())) {
+            boolean isAnswered = invites.builder.isAnswered(invite);
+            if (invite.isQueued() || !isAnswered) {
+                messages.add(invites.builder.buildReport(invite));
+            }
+            if (!isAnswered
+                    && (invite.isQueued() || (invite.progress() == Progress.UNREPORTED && !invite.isPending()))) {
+                inviteCount += addLegacyMessages(invite, receiptFinder, messages) ? 1 : 0;
+            }
+        }
+        return new Contents(messages, inviteCount);
+    }
+
+    /** Takes the request of a bundle as its writer's receipt. */
+    public void applyRequest(String writerName, Pull request) {
+        invites.responder.applyRequest(writerName, InviteRequest.read(new ByteReader(request.payload())));
+    }
+
+    /** Returns null if {@code report} says nothing new. */
+    public @Nullable InviteStatus applyReport(String writerName, InviteReport report) {
+        if (!invites.inbox.isNewer(writerName, report)) {
+            return null;
+        }
+        long formerDigest = invites.reports.getUsage(writerName).digest();
+        InviteStatus status = invites.inbox.applyReport(writerName, report);
+        return status == InviteStatus.INBOX_FULL
+                        || invites.reports.getUsage(writerName).digest() != formerDigest
+                ? status
+                : null;
+    }
+
+    public InviteStatus applyLegacyMessage(String writerName, Message message) {
+        return invites.legacyInbox.applyMessage(writerName, message, true);
+    }
+
+    public void applyDecline(Message.InviteDecline message) {
+        var _ = invites.publisher.publishDecline(message);
+    }
+
+    /** Returns false if the recipient has confirmed them all. */
+    private boolean addLegacyMessages(
+            OutboundInvite invite, Function<Message, @Nullable InviteStatus> receiptFinder, List<Message> messages) {
+        Message message = invites.builder.buildLegacyMessage(invite);
+        if (message == null) {
+            return true;
+        }
+        // An earlier bundle may have carried the invite with text that is now redacted.
+        List<Message> legacyMessages =
+                message instanceof Invite first && invite.isPending() && invite.redactionCount() > 0
+                        ? List.of(first, new Message.InviteUpdate(first))
+                        : List.of(message);
+        InviteStatus status = receiptFinder.apply(legacyMessages.getLast());
+        if (status == null) {
+            messages.addAll(legacyMessages);
+        } else {
+            invites.outbound.putInvite(invite.applyStatus(status));
+            invites.sender.handleChange(invite.applyStatus(status));
+        }
+        return status == null;
+    }
+}

@@ -1,0 +1,214 @@
+package org.dunmore.weft.federation.invite;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Declines;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.gateway.Outbox;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.pull.Pulls;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.Invite;
+import org.dunmore.weft.federation.wire.Message.InviteReceipt;
+import org.dunmore.weft.federation.wire.Message.InviteReport;
+import org.dunmore.weft.federation.wire.Message.InviteStatus;
+import org.dunmore.weft.federation.wire.Message.PullSubject;
+
+/** The invites and declines that pass between this server and others outside a room's links (docs/invites.md). */
+public final class Invites {
+    private static final long ACCOUNT_RECHECK_INTERVAL_MILLIS = 10_000;
+    private static final int MAX_ACCOUNT_RECHECK_COUNT = 4;
+
+    final OutboundTable outbound;
+    final ReportBuilder builder;
+    final ReportSender sender;
+    final InviteIndexer indexer;
+    final InviteResponder responder;
+    final ReportTable reports;
+    final InviteInbox inbox;
+    final LegacyInbox legacyInbox;
+    final InvitePulls pulls;
+    final DeclineSender declineSender;
+    final DeclinePublisher publisher;
+
+    private final NodeContext context;
+    private final OwnDeclines declines;
+    private final InviteSelector selector;
+    private final List<Consumer<String>> listeners = new ArrayList<>();
+    private final Map<String, Long> recheckMillisByServer = new HashMap<>();
+
+    public Invites(NodeContext context, PeerManager peers, Outbox outbox, Pulls exchange, RoomGateway gateway) {
+        this.context = context;
+        outbound = new OutboundTable(context.store());
+        reports = new ReportTable(context.store());
+        declines = new OwnDeclines(context.store());
+        new InviteMigration(context, outbound, reports, declines).migrateRows();
+
+        builder = new ReportBuilder(context);
+        sender = new ReportSender(context, peers, outbox, outbound, builder);
+        indexer = new InviteIndexer(context, outbound, gateway.getRecovery(), sender::handleChange);
+        responder = new InviteResponder(outbound, builder, sender);
+        selector = new InviteSelector(context, reports, declines);
+        inbox = new InviteInbox(context, reports, selector, this::handleReportsChanged);
+        legacyInbox = new LegacyInbox(reports, inbox);
+        pulls = new InvitePulls(
+                context.scheduler(),
+                peers.getDirectory(),
+                exchange,
+                reports,
+                inbox,
+                responder,
+                () -> gateway.getRecovery().isReady(null) && indexer.hasIndexedStoredRooms());
+        declineSender = new DeclineSender(context, outbox, gateway, reports, declines);
+        publisher = new DeclinePublisher(context, peers, gateway, declines);
+
+        indexer.startIndexing();
+        exchange.addTopic(PullSubject.INVITES, pulls);
+        reports.listSourceNames().forEach(declineSender::sendDeclines);
+        context.rooms().getRooms().forEach(room -> publisher.scheduleLeaves(room, 0));
+        context.rooms().addTypeListener(EventTypes.ERASURE, this::handleErasureEvent);
+        context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
+    }
+
+    public InviteBundles getBundles() {
+        return new InviteBundles(this);
+    }
+
+    public void addListener(Consumer<String> listener) {
+        listeners.add(listener);
+    }
+
+    public void setAccountPredicate(Predicate<String> predicate) {
+        inbox.setAccountPredicate(predicate);
+    }
+
+    public List<RoomGateway.RemoteInvite> listInvites(String userId) {
+        return selector.listInvites(userId).stream()
+                .map(InviteSelector.Selection::invite)
+                .map(invite -> new RoomGateway.RemoteInvite(invite.roomId(), invite.eventId(), invite.strippedState()))
+                .toList();
+    }
+
+    public Optional<EventId> findInviteId(String userId, RoomId roomId) {
+        return selector.findInvite(userId, roomId)
+                .map(selection -> selection.invite().eventId());
+    }
+
+    /** Implements {@link RoomGateway#listInviteRoomIds}. */
+    public List<RoomId> listRoomIds(String userId) {
+        return reports.listReports(userId).stream()
+                .map(StoredReport::getRoomId)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the servers that report a pending invite of {@code userId}, the inviters' first. */
+    public List<String> listSourceNames(String userId, RoomId roomId) {
+        return selector.listSourceNames(userId, roomId);
+    }
+
+    /** Implements {@link RoomGateway#isInviteWithdrawn}. */
+    public boolean isInviteWithdrawn(String userId, RoomId roomId) {
+        return selector.isInviteWithdrawn(userId, roomId);
+    }
+
+    /** Implements {@link RoomGateway#declineInvite}. */
+    public void declineInvite(String userId, RoomId roomId) {
+        selector.findInvite(userId, roomId).ifPresent(selection -> {
+            declines.addDecline(userId, roomId, selection.invite().eventId());
+            declines.addDecline(userId, roomId, selection.currentId());
+            reports.listReports(userId, roomId).forEach(report -> inbox.removeObsoleteText(report.getInvite()));
+        });
+    }
+
+    /** Implements {@link RoomGateway#listUndeliveredInvites}. It also asks whether invitees have registered, which thus has no idle cost. */
+    public List<UndeliveredInvite> listUndeliveredInvites(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        List<UndeliveredInvite> invites = room == null ? List.of() : sender.listUndeliveredInvites(room);
+        long now = context.scheduler().getNow();
+        recheckMillisByServer.values().removeIf(millis -> now - millis >= ACCOUNT_RECHECK_INTERVAL_MILLIS);
+        List<String> serverNames = invites.stream()
+                .filter(invite -> invite.cause() == UndeliveredInvite.Cause.UNKNOWN_USER)
+                .map(invite -> Identifiers.getServerName(invite.userId()))
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        while (!serverNames.isEmpty() && recheckMillisByServer.size() < MAX_ACCOUNT_RECHECK_COUNT) {
+            String serverName = serverNames.remove(context.scheduler().drawRandom(serverNames.size()));
+            if (recheckMillisByServer.putIfAbsent(serverName, now) == null) {
+                pulls.notifyRecipient(serverName);
+            }
+        }
+        return invites;
+    }
+
+    /** The peer may have been upgraded or restored since it last got the declines. */
+    public void handleConnected(Connection connection) {
+        sender.handlePeerChanged(connection.getPeer());
+        pulls.sendDigests(connection);
+        declineSender.sendDeclines(connection.getPeer().getName());
+    }
+
+    public void handlePeerChanged(Peer peer) {
+        sender.handlePeerChanged(peer);
+    }
+
+    public void handleMessage(Connection connection, Message.InviteMessage message) {
+        String peerName = connection.getPeer().getName();
+        Consumer<InviteStatus> receiptSender = status -> context.scheduler()
+                .runAfterSync(() ->
+                        connection.sendMessage(new InviteReceipt(message.roomId(), message.getInviteId(), status)));
+        switch (message) {
+            case InviteReport report -> receiptSender.accept(inbox.applyReport(peerName, report));
+            case Message.InviteDecline decline -> {
+                var _ = publisher
+                        .publishDecline(decline)
+                        .thenAccept(isSettled ->
+                                receiptSender.accept(isSettled ? InviteStatus.WITHDRAWN : InviteStatus.INBOX_FULL));
+            }
+            default -> receiptSender.accept(legacyInbox.applyMessage(peerName, message, false));
+        }
+    }
+
+    private void handleReportsChanged(Invite invite) {
+        List<StoredReport> inviteReports = reports.listReports(invite);
+        inviteReports.forEach(declineSender::updateDelivery);
+        pulls.resolveConflicts(inviteReports);
+        notifyListeners(StrippedState.getInvitee(invite));
+    }
+
+    private void handleErasureEvent(Room room, StoredEvent event) {
+        StateEvent invite = Declines.indexEvent(context.store(), context.trustRoot(), room, event);
+        if (invite != null) {
+            indexer.handleDecline(room, invite.getStateKey());
+            notifyListeners(invite.getStateKey());
+        }
+    }
+
+    private void handleMemberEvent(Room room, StoredEvent event) {
+        String userId = event.getPackedBody().stateKey();
+        if (userId != null && Identifiers.isUserOfServer(userId, context.getServerName())) {
+            publisher.scheduleLeaves(room, 0);
+        }
+    }
+
+    private void notifyListeners(String userId) {
+        listeners.forEach(listener -> listener.accept(userId));
+    }
+}

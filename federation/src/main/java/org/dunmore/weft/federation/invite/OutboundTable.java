@@ -1,0 +1,106 @@
+package org.dunmore.weft.federation.invite;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.invite.OutboundInvite.Progress;
+import org.jspecify.annotations.Nullable;
+
+/** The stored {@link OutboundInvite}s, by room and user, and by recipient and progress. None stays in the heap. */
+final class OutboundTable {
+    private static final int ROOM_ROW = 0;
+    private static final int RECIPIENT_ROW = 1;
+
+    private final KeyValueStore store;
+
+    OutboundTable(KeyValueStore store) {
+        this.store = store;
+    }
+
+    /** Returns the stored invite with the key of {@code invite}. */
+    @Nullable
+    OutboundInvite findInvite(OutboundInvite invite) {
+        byte[] value = store.get(createRoomKey(invite));
+        return value == null ? null : OutboundInvite.decode(value);
+    }
+
+    void putInvite(OutboundInvite invite) {
+        OutboundInvite former = findInvite(invite);
+        if (invite.equals(former)) {
+            return;
+        }
+        if (former != null) {
+            store.delete(createRecipientKey(former));
+        }
+        store.put(createRoomKey(invite), invite.encode());
+        store.put(createRecipientKey(invite), invite.encode());
+    }
+
+    List<OutboundInvite> listInvitesOfUser(RoomId roomId, String userId) {
+        List<OutboundInvite> invites = new ArrayList<>();
+        scanInvites(startRoomKey(roomId).writeString(userId), invites::add);
+        return invites;
+    }
+
+    /** Returns up to {@code maxCount} invites of the room that follow {@code previous}, or the first ones if it is null. */
+    List<OutboundInvite> listPage(RoomId roomId, @Nullable OutboundInvite previous, int maxCount) {
+        List<OutboundInvite> invites = new ArrayList<>();
+        ByteWriter startKey = previous == null
+                ? startRoomKey(roomId)
+                : previous.writeKey(startKey(ROOM_ROW)).writeByte(0);
+        store.scan(startKey.toByteArray(), startKey(RECIPIENT_ROW).toByteArray(), (_, value) -> {
+            OutboundInvite invite = OutboundInvite.decode(value);
+            return invite.roomId().equals(roomId) && invites.add(invite) && invites.size() < maxCount;
+        });
+        return invites;
+    }
+
+    /** Visits invites while {@code visitor}, which must not write, returns true. */
+    void scanRoom(RoomId roomId, Predicate<OutboundInvite> visitor) {
+        scanInvites(startRoomKey(roomId), visitor);
+    }
+
+    List<OutboundInvite> listInvites(String serverName, Progress progress, int maxCount) {
+        List<OutboundInvite> invites = new ArrayList<>();
+        scanInvites(
+                startRecipientKey(serverName, progress), invite -> invites.add(invite) && invites.size() < maxCount);
+        return invites;
+    }
+
+    /** Returns as many invites with each of {@code progresses} as a recipient can hold. */
+    List<OutboundInvite> listInvites(String serverName, Progress... progresses) {
+        return Stream.of(progresses)
+                .flatMap(progress -> listInvites(serverName, progress, InviteRequest.MAX_ENTRIES).stream())
+                .toList();
+    }
+
+    private void scanInvites(ByteWriter prefix, Predicate<OutboundInvite> visitor) {
+        store.scanPrefix(prefix.toByteArray(), (_, value) -> visitor.test(OutboundInvite.decode(value)));
+    }
+
+    private static byte[] createRoomKey(OutboundInvite invite) {
+        return invite.writeKey(startKey(ROOM_ROW)).toByteArray();
+    }
+
+    private static byte[] createRecipientKey(OutboundInvite invite) {
+        return invite.writeKey(startRecipientKey(invite.getServerName(), invite.progress()))
+                .toByteArray();
+    }
+
+    private static ByteWriter startRoomKey(RoomId roomId) {
+        return startKey(ROOM_ROW).writeBytes(roomId.createEventId().toBytes());
+    }
+
+    private static ByteWriter startRecipientKey(String serverName, Progress progress) {
+        return startKey(RECIPIENT_ROW).writeString(serverName).writeString(progress.name());
+    }
+
+    private static ByteWriter startKey(int rowType) {
+        return Table.OUTBOUND_INVITES.startKey().writeByte(rowType);
+    }
+}
