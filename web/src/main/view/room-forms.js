@@ -3,6 +3,7 @@
 import { createRoom, listKnownUserIds, parseUserId, startJoin } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
 import { DirectorySearch } from "../model/directory.js";
+import { createNameFilter } from "../model/folding.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
 import { Button, Field, Form } from "./controls.js";
@@ -37,12 +38,7 @@ export function UserField({ label }) {
   const [suggestions, setSuggestions] = useState(/** @type {string[]} */ ([]));
   /** @param {{currentTarget: HTMLInputElement}} event */
   const handleInput = ({ currentTarget }) => {
-    const text = currentTarget.value.trim().toLowerCase();
-    setSuggestions(
-      listKnownUserIds()
-        .filter((userId) => userId.includes(text))
-        .slice(0, MAX_SUGGESTIONS),
-    );
+    setSuggestions(listKnownUserIds().filter(createNameFilter(currentTarget.value)).slice(0, MAX_SUGGESTIONS));
   };
   const list = `${label}-suggestions`;
   return h(

@@ -2,7 +2,6 @@ package org.dunmore.weft.server.client.room;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -37,7 +36,7 @@ final class PublishedRooms {
     private final JsonTable table;
     private final NavigableMap<String, Entry> entriesByRoomId = new TreeMap<>();
 
-    /** @param searchText the searched properties in lower case */
+    /** @param searchText the searched properties, one on each line */
     record Listing(
             int roomLength,
             int joinedCount,
@@ -111,7 +110,7 @@ final class PublishedRooms {
                 .put("canonical_alias", findText(room, Aliases.CANONICAL_ALIAS_TYPE, "alias"))
                 .removeNulls();
         String searchText = SEARCHED_PROPERTIES.stream()
-                .map(name -> json.path(name).stringValue("").toLowerCase(Locale.ROOT))
+                .map(name -> json.path(name).stringValue(""))
                 .collect(Collectors.joining("\n"));
         return new Listing(
                 room.getLength(), joinedCount[0], room.getServers().isFederated(), roomType, searchText, json);

@@ -1,8 +1,8 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.server.client.search.SearchTerms;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -157,13 +157,13 @@ public final class RoomDirectory {
     }
 
     private ObjectNode listLocalRooms(JsonFields query, boolean federatedOnly) {
-        String searchTerm = query.getString("search_term", "").toLowerCase(Locale.ROOT);
+        SearchTerms terms = new SearchTerms(query.getString("search_term", ""));
         Set<@Nullable String> roomTypes = parseRoomTypes(query);
         // No room belongs to a third-party network.
         List<PublishedRooms.Listing> matches = query.getBoolean("third_party", false)
                 ? List.of()
                 : publishedRooms.selectListings(listing -> (listing.federated() || !federatedOnly)
-                        && listing.searchText().contains(searchTerm)
+                        && (terms.getWords().isEmpty() || terms.matchesText(listing.searchText()))
                         && (roomTypes.isEmpty() || roomTypes.contains(listing.roomType())));
         ObjectNode result = JsonFields.createObject().put("total", matches.size());
         ArrayNode rooms = result.putArray("rooms");

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.search;
 
+import java.util.regex.Pattern;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,10 @@ public final class SearchTerms {
     private static final String SEPARATORS =
             "(?U)[\\s\"“”«»[\\p{P}&&[\\p{InArabic}\\p{InEthiopic}\\u3000-\\u303F\\uFF00-\\uFFEF]]]+";
 
+    /** Punctuation that belongs to a sentence: any at a word's ends but a sigil or a unit, and a comma outside a number. */
+    private static final Pattern SENTENCE_PUNCTUATION =
+            Pattern.compile("(?U)^[\\p{P}&&[^@#]]+|[\\p{P}&&[^%#]]+$|[;!?()]|(?<!\\d),|,(?!\\d)");
+
     private final List<String> words;
     private final List<String> foldedWords;
     private final Prefilter prefilter;
@@ -27,11 +32,10 @@ public final class SearchTerms {
 
     /** Throws {@link MatrixException} if {@code searchTerm} exceeds a limit. */
     public SearchTerms(String searchTerm) {
-        words = Stream.of(JsonFields.requireMaxBytes("search_term", searchTerm, MAX_BYTES)
-                        .split(SEPARATORS, -1))
-                .filter(word -> !TextFolding.foldText(word).isEmpty())
-                .distinct()
-                .toList();
+        List<String> typedWords = selectWords(Stream.of(
+                JsonFields.requireMaxBytes("search_term", searchTerm, MAX_BYTES).split(SEPARATORS, -1)));
+        List<String> bareWords = selectWords(typedWords.stream().flatMap(SENTENCE_PUNCTUATION::splitAsStream));
+        words = bareWords.isEmpty() ? typedWords : bareWords;
         if (words.size() > MAX_WORDS) {
             throw MatrixException.createInvalidParameterError("search_term has over " + MAX_WORDS + " words");
         }
@@ -40,6 +44,10 @@ public final class SearchTerms {
         IntStream.Builder hashes = IntStream.builder();
         foldedWords.forEach(word -> GramFilter.forEachHash(word, hashes));
         gramHashes = hashes.build().toArray();
+    }
+
+    private static List<String> selectWords(Stream<String> parts) {
+        return parts.filter(word -> !TextFolding.foldText(word).isEmpty()).distinct().toList();
     }
 
     /** Returns the hashes of the n-grams that every matching text has. */
@@ -52,7 +60,7 @@ public final class SearchTerms {
     }
 
     /** A query without words matches nothing. */
-    boolean matchesText(String text) {
+    public boolean matchesText(String text) {
         return !words.isEmpty() && foldedWords.stream().allMatch(TextFolding.foldText(text)::contains);
     }
 

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.search;
 
+import org.junit.jupiter.params.provider.CsvFileSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
@@ -12,29 +13,8 @@ import tools.jackson.core.json.JsonWriteFeature;
 
 class SearchTermsTest {
     @ParameterizedTest
-    @CsvSource({
-        "WATER pump, the pump needs water, true",
-        "water pump, the water is clean, false",
-        "medecin, Médecins, true",
-        "вода, ВОДА есть, true",
-        "مستشفي, إلى المُسْتَشْفَى, true",
-        "اسعاف, سيارة الإسعـاف, true",
-        "25, ٢٥ خيمة, true",
-        "ماء, دواء, false",
-        "ሀኪም, ወደ ሐኪሙና ለሐኪም, true",
-        "ጸሀይ, ፀሃይ, true",
-        "ውሃ, ወሃ, false",
-        "医院, 我们在医院等你, true",
-        "水, 需要饮用水, true",
-        "院医, 我们在医院等你, false",
-        "abc, ＡＢＣ, true",
-        "GROSSE, große, true",
-        "ምግብ፡ውሃ, ውሃ፡ምግብ።, true",
-        "药，水。, 水和药, true",
-        "ماء، دواء؟, دواء وماء, true",
-        "a.c, abc, false",
-        "' ', abc, false"
-    })
+    @CsvFileSource(resources = "/search-cases.txt", delimiter = '|')
+    @CsvSource({"' ', abc, false", "?, why?, true", "?, why, false", "'1,000', 1 of 2000, false"})
     void matchesSpellingVariants(String query, String text, boolean expected) {
         assertThat(new SearchTerms(query).matchesText(text)).isEqualTo(expected);
     }
