@@ -88,6 +88,11 @@ public final class HistoryOrder {
         return room.getLength() - indexedLength;
     }
 
+    /** Returns the highest timestamp of the indexed events. A new event with a higher one is the last in the order. */
+    public long getMaxTimestamp() {
+        return summariesById.stream().mapToLong(summary -> summary.maxKey.timestamp()).max().orElseThrow();
+    }
+
     /** Indexes a few milliseconds' worth of events, and returns whether the index now holds the whole log. */
     public boolean indexSlice() {
         int endPosition = Math.min(room.getLength(), indexedLength + SLICE_EVENT_COUNT);

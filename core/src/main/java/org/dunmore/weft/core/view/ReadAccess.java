@@ -135,7 +135,16 @@ public final class ReadAccess {
             joinedRange = findJoinedRange(departure);
         }
         return (joinedRange != null && joinedRange.containsPosition(event.getPosition()))
+                || isOwnEarlierMessage(event, departure)
                 || ancestry.isInPast(room, event, departure.getPosition());
+    }
+
+    /** The members read a message that was sent before a concurrent removal arrived, so its sender does too. */
+    private boolean isOwnEarlierMessage(StoredEvent event, StateEvent removal) {
+        return event.getPosition() < removal.getPosition()
+                && !event.isMerge()
+                && event.getSender().equals(userId)
+                && !event.isState();
     }
 
     /**

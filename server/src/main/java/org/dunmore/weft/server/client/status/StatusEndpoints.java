@@ -67,7 +67,7 @@ public final class StatusEndpoints {
 
     public void addRoutes() {
         routes.getRouter().addRoute("GET", PREFIX + "/status", this::getStatus);
-        routes.getRouter().addRoute("GET", PREFIX + "/late", this::listLateMessages);
+        routes.getRouter().addAsyncRoute("GET", PREFIX + "/late", this::listLateMessages);
         routes.getRouter().addRoute("GET", PREFIX + "/late_times", this::listLateTimes);
         routes.getRouter().addRoute("GET", PREFIX + "/unread", this::getUnreadRange);
         routes.getRouter().addRoute("GET", "/_weft/client/v1/servers", this::listServers);
@@ -119,8 +119,13 @@ public final class StatusEndpoints {
         return HexFormat.of().formatHex(Sha256.hash(names.getBytes(UTF_8)), 0, Long.BYTES);
     }
 
+    private CompletableFuture<Response> listLateMessages(Request request) {
+        var _ = getRoom(request, routes.authenticateRequest(request));
+        return timeline.renderEvents(request, access -> renderLateMessages(request, access));
+    }
+
     /** Lists only what arrived during the user's current membership: a join's download of history is not late. */
-    private Response listLateMessages(Request request) {
+    private Response renderLateMessages(Request request, TimelineAccess access) {
         Session session = routes.authenticateRequest(request);
         Room room = getRoom(request, session);
         LateArrivals.Page page = lateArrivals.listMessages(
@@ -130,7 +135,6 @@ public final class StatusEndpoints {
                 Math.max(1, request.getQueryInteger("limit", MAX_LATE_PAGE_SIZE, MAX_LATE_PAGE_SIZE)));
         ObjectNode response = JsonFields.createObject();
         ArrayNode chunk = response.putArray("chunk");
-        TimelineAccess access = timeline.openAccess(request);
         boolean includesEvents = request.getQueryBoolean("include_events");
         int nextEndPosition = page.nextEndPosition();
         int characterCount = 0;

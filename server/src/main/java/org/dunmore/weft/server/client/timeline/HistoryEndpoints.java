@@ -54,12 +54,17 @@ final class HistoryEndpoints {
     CompletableFuture<Response> getEvent(Request request) {
         RoomReader firstReader = openEventReader(request);
         var _ = readRequestedEvent(request, firstReader);
+        return renderWithRelations(request, firstReader, reader -> renderEvent(request, reader));
+    }
+
+    /** Calls {@code renderer} once the room's relations are indexed. */
+    CompletableFuture<Response> renderWithRelations(Request request, RoomReader firstReader, Function<RoomReader, Response> renderer) {
         HistoryOrder order = firstReader.view().getOrder();
         boolean isIndexed = order.getBacklog() <= MAX_INLINE_BACKLOG && order.indexSlice();
         // Aggregations need the index, but a heal of plain messages must not delay the response.
         return isIndexed || order.getRelations().isPlainRoom()
-                ? CompletableFuture.completedFuture(renderEvent(request, firstReader))
-                : runSlices(request, firstReader, reader -> order.indexSlice() ? renderEvent(request, reader) : null);
+                ? CompletableFuture.completedFuture(renderer.apply(firstReader))
+                : runSlices(request, firstReader, reader -> order.indexSlice() ? renderer.apply(reader) : null);
     }
 
     CompletableFuture<Response> getContext(Request request) {
@@ -147,6 +152,9 @@ final class HistoryEndpoints {
         // nheko discards a page without "end", so only an empty page ends the history.
         if (!scan.isExhausted() || !scan.getEvents().isEmpty()) {
             output.writeString("end", scan.getCursor().formatToken(reader));
+        }
+        if (reader.access().isJoined()) {
+            output.writeNumber("org.dunmore.weft.max_timestamp", Math.max(0, reader.view().getOrder().getMaxTimestamp()));
         }
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
         if (filter.lazyLoadMembers() && reader.access().canReadRoom()) {

@@ -26,7 +26,7 @@ public final class TimelineAccess {
             return null;
         }
         JsonOutput output = new JsonOutput(512);
-        reader.writeSyncEvent(event, output);
+        reader.writeSyncEvent(Aggregations.bundleAggregations(reader, event), output);
         return new String(output.getBytes().toByteArray(), UTF_8);
     }
 

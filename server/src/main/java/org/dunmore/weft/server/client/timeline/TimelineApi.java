@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.dunmore.weft.server.http.Response;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -94,6 +97,12 @@ public final class TimelineApi {
     /** Returns the requesting device's view of the room in the path of {@code request}. */
     public TimelineAccess openAccess(Request request) {
         return new TimelineAccess(services.openReader(request));
+    }
+
+    /** Like {@link #openAccess}, but waits until events can be rendered with their aggregations. */
+    public CompletableFuture<Response> renderEvents(Request request, Function<TimelineAccess, Response> renderer) {
+        return new HistoryEndpoints(services)
+                .renderWithRelations(request, services.openReader(request), reader -> renderer.apply(new TimelineAccess(reader)));
     }
 
     public RoomView getView(Room room) {
