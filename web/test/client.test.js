@@ -5,6 +5,7 @@ import "./client/direct-rooms.js";
 import "./client/membership.js";
 import "./client/moderation.js";
 import "./client/outbox.js";
+import "./client/relations.js";
 import "./client/rooms.js";
 import "./client/search.js";
 import "./client/timeline.js";

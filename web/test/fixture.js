@@ -108,6 +108,13 @@ class ApiUser {
     );
   }
 
+  waitForInvite(roomId) {
+    return waitUntil(
+      "the invite has arrived",
+      async () => (await this.callApi("GET", "/sync")).rooms?.invite?.[roomId],
+    );
+  }
+
   async readBodies(roomId) {
     const { chunk } = await this.callApi("GET", `/rooms/${roomId}/messages?dir=b&limit=1000`);
     return chunk

@@ -18,6 +18,7 @@ addChangeListener(() => {
   Object.assign(document.documentElement, { lang: language.code, dir: language.direction });
   render(h(session ? Application : LoginForm, null), document.body);
   if (session) store.startRequests();
+  else if (store.recording) store.discardRecording();
 });
 ignoreDoubleTaps();
 if (session) store.startUpdates();

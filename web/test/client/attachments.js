@@ -174,3 +174,38 @@ test("an upload that is repeated because the server's disk is full says so", asy
   await page.unrouteAll();
   await waitUntil("the file is sent", async () => (await user.readBodies(roomId)).includes("list.txt"));
 });
+
+test("a recording and a waiting download continue in another tab, and a logout asks before it deletes a draft", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Tabs");
+  const page = await pages.openRoom(user, "Tabs");
+  await attachFile(page, "list.txt", "text/plain", Buffer.from("water"));
+  await page.route("**/download/**", (route) => route.fulfill({ status: 504, json: {} }));
+  await clickButton(page, "Download");
+  await page.getByText("It will come").waitFor();
+  await clickButton(page, "Record a voice note");
+  await page.getByText("Recording").waitFor();
+  await clickButton(page, "People");
+  const [download] = await Promise.all([page.waitForEvent("download"), page.unrouteAll()]);
+  assert.equal(readFileSync(await download.path(), "utf8"), "water");
+  await clickButton(page, "Send");
+  await waitUntil("the voice note is sent", async () => (await readLastContent(user, roomId)).msgtype === "m.audio");
+
+  await clickButton(page, "Chat");
+  await findMessage(page, "Voice note").getByText("Remove").waitFor();
+  await page.locator("#draft").fill("unfinished");
+  await clickButton(page, "All rooms");
+  await page.getByText("Account").click();
+  await clickButton(page, "Log out");
+  await page.getByRole("dialog").getByText("drafts").waitFor();
+});
+
+test("a long screenshot keeps its width", async () => {
+  const [user] = await pages.registerUsers(0);
+  const roomId = await user.createRoom("Screenshots");
+  const page = await pages.openRoom(user, "Screenshots");
+  await attachFile(page, "list.jpg", "image/jpeg", await drawPhoto(page, 1080, 12_000));
+  await findMessage(page, "list.jpg").getByText("Remove").waitFor();
+  const { info } = await readLastContent(user, roomId);
+  assert.deepEqual([info.w, info.h], [1080, 12_000]);
+});

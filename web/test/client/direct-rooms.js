@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { clickButton, waitUntil } from "../fixture.js";
+import { clickButton, DESKTOP, saveScreenshot, waitUntil } from "../fixture.js";
 import { findMessage, pages, sendText, startChat } from "../pages.js";
 
 const getDirectPath = (user) => `/user/${user.id}/account_data/m.direct`;
@@ -107,4 +107,89 @@ test("before the first sync, a direct message opens the existing chat and m.dire
   const readContent = () => user.callApi("GET", getDirectPath(user));
   await waitUntil("m.direct has the new room", async () => stranger.id in (await readContent()));
   assert.deepEqual(await readContent(), expected);
+});
+
+test("a chat says why nobody else can read it", async () => {
+  const [user, partner] = await pages.registerUsers(0, 1);
+  const page = await pages.logInUser(user);
+  await startChat(page, partner.id);
+  const roomId = await readOpenRoomId(page);
+  const banner = page.locator("#no-readers");
+  await banner.getByText("has not accepted the invite").waitFor();
+  await partner.waitForInvite(roomId);
+  await partner.callApi("POST", `/rooms/${roomId}/leave`, {});
+  await banner.getByText("declined the invite").waitFor();
+  await user.callApi("POST", `/rooms/${roomId}/invite`, { user_id: partner.id });
+  await partner.waitForInvite(roomId);
+  await partner.callApi("POST", `/join/${roomId}`, {});
+  await user.waitForMembership(roomId, partner, "join");
+  await banner.waitFor({ state: "detached" });
+  await partner.callApi("POST", `/rooms/${roomId}/leave`, {});
+  await banner.getByText("no longer in this chat").waitFor();
+});
+
+test("a guest does not read the earlier messages of a direct chat, or the inviter is asked first", async () => {
+  const [user, partner, guest] = await pages.registerUsers(0, 0, 0);
+  const page = await pages.logInUser(user);
+  await startChat(page, partner.id);
+  const roomId = await readOpenRoomId(page);
+  await user.sendText(roomId, "private");
+  await partner.callApi("POST", `/join/${roomId}`, {});
+  await partner.callApi("POST", `/rooms/${roomId}/invite`, { user_id: guest.id });
+  await guest.callApi("POST", `/join/${roomId}`, {});
+  await user.sendText(roomId, "welcome");
+  assert.deepEqual(await partner.readBodies(roomId), ["private", "welcome"]);
+  assert.deepEqual(await guest.readBodies(roomId), ["welcome"]);
+
+  const sharedId = await createDirectRoom(user, guest);
+  await page.goto(`${page.link.url}#${sharedId}`);
+  await page.locator("#no-readers").waitFor();
+  await clickButton(page, "People");
+  await page.getByLabel("Invite a person").fill(partner.id);
+  await clickButton(page, "Invite");
+  await page.getByRole("dialog").getByText("read all earlier messages").waitFor();
+  assert.equal(await user.readMembership(sharedId, partner), undefined);
+});
+
+test("an invite that is accepted in a split completes after the heal, also after a reload", async (context) => {
+  const [user, partner] = await pages.registerUsers(0, 1);
+  const roomId = await createDirectRoom(partner, user);
+  const page = await pages.logInUser(user);
+  await page.getByText("Invite from").waitFor();
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await clickButton(page, "Accept");
+  await page.getByText("No server of this room is reachable").waitFor();
+  await page.reload();
+  pages.cluster.runCommand("heal");
+  await partner.waitForMembership(roomId, user, "join");
+  await page.locator("#room-list .room").waitFor();
+  assert.equal(await page.locator("#room-list .error").count(), 0);
+});
+
+test("two users who start a chat with each other in a split continue in one room", async (context) => {
+  const users = await pages.registerUsers(0, 1);
+  const userPages = await Promise.all(users.map((user) => pages.logInUser(user, DESKTOP)));
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  for (const [index, page] of userPages.entries()) {
+    await startChat(page, users[1 - index].id);
+    await sendText(page, `from side ${index}`);
+    await findMessage(page, "from side").getByText("Saved").waitFor();
+  }
+  const roomIds = await Promise.all(userPages.map(readOpenRoomId));
+  const stayingIndex = roomIds[0] < roomIds[1] ? 0 : 1;
+  const [stayingPage, movingPage] = [userPages[stayingIndex], userPages[1 - stayingIndex]];
+  pages.cluster.runCommand("heal");
+  for (const [index, user] of users.entries()) await user.waitForMembership(roomIds[index], users[1 - index], "join");
+
+  await clickButton(movingPage.locator(".chat-link", { hasText: "continues in the other room" }), "Open");
+  await findMessage(movingPage, `from side ${stayingIndex}`).waitFor();
+  await sendText(movingPage, "together");
+  await findMessage(stayingPage, "together").waitFor();
+  await saveScreenshot(stayingPage, "crossed-chats");
+  await clickButton(stayingPage.locator(".chat-link", { hasText: "earlier messages" }), "Open");
+  await findMessage(stayingPage, `from side ${1 - stayingIndex}`).waitFor();
+  assert.equal(await stayingPage.locator("#draft").count(), 0);
+  await waitUntil("one chat is listed", async () => (await movingPage.locator("#room-list li").count()) === 1);
 });

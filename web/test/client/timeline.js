@@ -259,26 +259,59 @@ test("after a future timestamp of an event without a row, the server orders the 
   await waitUntilOnScreen(page, "possibly concurrent");
 });
 
-const UNSEEN_SKEW = { todo: "the page does not know the timestamps of events that arrived before it was opened" };
-
-test("a healed message has the server's order after skew that the page has not seen", UNSEEN_SKEW, async (context) => {
+test("a healed message has the server's order after skew that the page has not seen", async (context) => {
   const [reader, remoteWriter] = await pages.registerUsers(0, 1);
   const roomId = await reader.createRoom("Unseen skew", remoteWriter);
   context.after(() => pages.cluster.runCommand("heal"));
   pages.cluster.runCommand("cut", "0", "1");
   await remoteWriter.sendText(roomId, "healed");
   await reader.sendText(roomId, "local");
-  const page = await pages.openRoom(reader, "Unseen skew");
-  await waitUntilOnScreen(page, "local");
+  const page = await pages.logInUser(reader);
   // As after a future-dated ancestor of "local", the message that sorts first gets the higher timestamp.
   await page.evaluate(() => {
     const skewEvent = (_, value) =>
       value?.content?.body === "healed" ? { ...value, origin_server_ts: value.origin_server_ts + 3_600_000 } : value;
     Response.prototype.json = async function () {
-      return JSON.parse(await this.text(), skewEvent);
+      const json = JSON.parse(await this.text(), skewEvent);
+      if (json["org.dunmore.weft.max_timestamp"]) json["org.dunmore.weft.max_timestamp"] += 7_200_000;
+      return json;
     };
   });
+  await selectRoom(page, "Unseen skew");
+  await waitUntilOnScreen(page, "local");
   pages.cluster.runCommand("heal");
   await waitUntilOnScreen(page, "healed");
   assert.deepEqual(await readTexts(page), await reader.readBodies(roomId));
+});
+
+test("sending leaves unread a healed message above the screen", async (context) => {
+  const [reader, remote] = await pages.registerUsers(0, 1);
+  const roomId = await reader.createRoom("Healed above", remote);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await remote.sendText(roomId, "The well is dry.");
+  await reader.sendNumbered(roomId, "newer", 30);
+  const page = await pages.openRoom(reader, "Healed above");
+  pages.cluster.runCommand("heal");
+  await page.getByText("↑ 1 unread message").waitFor();
+  await sendText(page, "any news?");
+  await findMessage(page, "any news?").getByText("held by all").waitFor();
+  await page.reload();
+  await page.getByText("↑ 1 unread message").click();
+  await waitUntilOnScreen(page, "The well is dry.");
+  await waitForBadge(page, "");
+});
+
+test("a user who was kicked on the other side of a split still sees their own last message", async (context) => {
+  const [moderator, user] = await pages.registerUsers(0, 1);
+  const roomId = await moderator.createRoom("Last words", user);
+  const page = await pages.openRoom(user, "Last words");
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await moderator.callApi("POST", `/rooms/${roomId}/kick`, { user_id: user.id });
+  await sendText(page, "The keys are in the truck.");
+  await findMessage(page, "keys").getByText("Remove").waitFor();
+  pages.cluster.runCommand("heal");
+  await page.locator("#timeline .notice", { hasText: "removed" }).waitFor();
+  assert.deepEqual(await readTexts(page), ["The keys are in the truck."]);
 });

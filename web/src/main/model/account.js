@@ -65,7 +65,7 @@ export async function registerUser(username, password, token) {
 /** Deletes the login and the user's data from this device, whether or not the server answers. */
 export async function logOut() {
   const request = callApi("POST", "/logout", {});
-  deleteValues("outbox", "upload", "draft");
+  deleteValues("outbox", "upload", "draft", "accepted");
   void deleteAllFiles();
   history.replaceState(null, "", "/");
   endSession();

@@ -93,15 +93,20 @@ export async function requestRoomCreation(options, isReusable) {
   return isUsable ? response.room_id : requestRoomCreation(options, isReusable);
 }
 
-/**
- * Opens the room when the join completes, unless the user has opened another meanwhile.
- * @param {string} addressText a room ID, or an alias with or without its sigil and server
- */
+/** @param {string} addressText a room ID, or an alias with or without its sigil and server */
 export function startJoin(addressText, name = "", serverName = "") {
   const text = addressText.trim();
   const address = /^![\w-]{43}$/.test(text) ? text : parseAddress("#", text).address;
+  openWhenJoined(store.joins.joinRoom(address, name || address, serverName));
+}
+
+/**
+ * Opens the room when `join` completes, unless the user has opened another meanwhile.
+ * @param {Promise<string | undefined>} join
+ */
+export function openWhenJoined(join) {
   const openRoom = store.getOpenRoom();
-  store.joins.joinRoom(address, name || address, serverName).then((roomId) => {
+  join.then((roomId) => {
     if (roomId && store.getOpenRoom() === openRoom && !openRoom?.draftText) store.selectRoom(roomId);
   });
 }

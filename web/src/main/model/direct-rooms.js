@@ -1,6 +1,7 @@
 /** @import { Room } from "./room.js" */
-import { InputError, requestRoomCreation, startJoin } from "./actions.js";
+import { InputError, openWhenJoined, requestRoomCreation } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { findDirectInviter } from "./direct-chats.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
@@ -19,14 +20,16 @@ export async function openDirectRoom(userId) {
   if (userId === ownUserId) throw new InputError("ownUserId");
   await store.waitForSync();
   const roomId = (await findDirectRoom(userId)) ?? (await joinDirectRoom(userId)) ?? (await createDirectRoom(userId));
-  store.selectRoom(roomId);
-  await addDirectRoom(userId, roomId);
+  const room = store.rooms.get(roomId);
+  const currentId = room ? store.directChats.listRooms(room)[0].id : roomId;
+  store.selectRoom(currentId);
+  await addDirectRoom(userId, currentId);
 }
 
 /** @param {Room} room */
 export async function acceptInvite(room) {
   const inviterId = findDirectInviter(room);
-  startJoin(room.id, room.getName());
+  openWhenJoined(store.joins.acceptInvite(room));
   if (inviterId) await addDirectRoom(inviterId, room.id);
 }
 
@@ -62,7 +65,9 @@ async function joinDirectRoom(userId) {
 
 /** @param {string} userId */
 function createDirectRoom(userId) {
-  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId] };
+  // A third user who is invited later must not read the earlier messages.
+  const visibility = { type: "m.room.history_visibility", content: { history_visibility: "invited" } };
+  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId], initial_state: [visibility] };
   return requestRoomCreation(options, (roomId) => isPrivateWith(roomId, userId));
 }
 
@@ -81,18 +86,8 @@ async function isPrivateWith(roomId, userId) {
   }
   const userIds = state.listUserIds("join", "invite");
   return (
-    state.getMembership(ownUserId) === "join" &&
-    userIds.length === 2 &&
-    userIds.includes(userId) &&
-    state.getContent("m.room.join_rules").join_rule === "invite" &&
-    state.getContent("m.room.history_visibility").history_visibility !== "world_readable"
+    state.getMembership(ownUserId) === "join" && userIds.length === 2 && userIds.includes(userId) && state.isPrivate()
   );
-}
-
-/** @param {Room} room */
-function findDirectInviter(room) {
-  const member = room.getOwnMemberEvent();
-  return room.section === "invite" && member?.content.is_direct === true ? member.sender : undefined;
 }
 
 /**

@@ -13,7 +13,22 @@
 export const MEMBER_TYPE = "m.room.member";
 export const POWER_TYPE = "m.room.power_levels";
 export const SEAL_TYPE = "org.dunmore.weft.seal";
+export const REACTION_TYPE = "m.reaction";
+/** The types that count as unread. */
 export const MESSAGE_TYPES = ["m.room.message", "m.room.encrypted"];
+/** The types that other clients show as part of the conversation. Each has a row, at least with a placeholder. */
+export const CONVERSATION_TYPES = [
+  ...MESSAGE_TYPES,
+  REACTION_TYPE,
+  "m.sticker",
+  "m.call.invite",
+  "m.poll.start",
+  "m.poll.end",
+  "org.matrix.msc3381.poll.start",
+  "org.matrix.msc3381.poll.end",
+  "m.beacon_info",
+  "org.matrix.msc3672.beacon_info",
+];
 
 /** @param {MatrixEvent} event */
 export function isMessage(event) {
@@ -47,7 +62,7 @@ export function applyRedactions(events, newEvents) {
       ? {
           ...event,
           content: { membership: event.content.membership, sealed: event.content.sealed },
-          unsigned: { ...event.unsigned, redacted_because: {} },
+          unsigned: { ...event.unsigned, redacted_because: {}, "m.relations": undefined },
         }
       : event,
   );

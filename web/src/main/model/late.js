@@ -2,7 +2,8 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { applyRedactions, getArrivalIndex, isMessage } from "./events.js";
+import { getArrivalIndex, isMessage } from "./events.js";
+import { applyChanges, losesEdit } from "./relations.js";
 import { Task } from "./task.js";
 
 const PAGE_SIZE = 100;
@@ -36,7 +37,8 @@ export class LateMessages {
 
   /** @param {MatrixEvent[]} events */
   addLiveEvents(events) {
-    if (this.page) this.page.events = applyRedactions(this.page.events, events);
+    if (this.page?.events.some((event) => losesEdit(event, events))) this.markStale();
+    if (this.page) this.page.events = applyChanges(this.page.events, events);
     const minFreshTimestamp = this.#room.network.estimateServerTime() - MAX_FRESH_AGE_MILLIS;
     for (const event of events.filter(isMessage)) {
       if (event.origin_server_ts > minFreshTimestamp) this.arrivalTimesById.set(event.event_id, 0);

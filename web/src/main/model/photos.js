@@ -1,6 +1,11 @@
 /** @typedef {{blob: Blob, width: number, height: number}} ScaledPhoto */
 
 const PHOTO_SIDE_PIXELS = 1600;
+/** Beyond this ratio of its sides, an image is a long screenshot or a panorama, and the limit applies to its shorter side. */
+const MAX_PHOTO_ASPECT_RATIO = 2.5;
+/** The largest canvas that all browsers support. */
+const MAX_CANVAS_SIDE_PIXELS = 32_767;
+const MAX_CANVAS_PIXEL_COUNT = 16_000_000;
 const THUMBNAIL_SIDE_PIXELS = 320;
 const JPEG_QUALITY = 0.75;
 
@@ -24,12 +29,23 @@ export async function shrinkPhoto(file) {
   });
   try {
     return {
-      photo: await scaleBitmap(bitmap, PHOTO_SIDE_PIXELS),
+      photo: await scaleBitmap(bitmap, getMaxSidePixels(bitmap)),
       thumbnail: await scaleBitmap(bitmap, THUMBNAIL_SIDE_PIXELS),
     };
   } finally {
     bitmap.close();
   }
+}
+
+/** @param {ImageBitmap} bitmap */
+function getMaxSidePixels({ width, height }) {
+  const aspectRatio = Math.max(width / height, height / width);
+  if (aspectRatio <= MAX_PHOTO_ASPECT_RATIO) return PHOTO_SIDE_PIXELS;
+  return Math.min(
+    PHOTO_SIDE_PIXELS * aspectRatio,
+    Math.sqrt(MAX_CANVAS_PIXEL_COUNT * aspectRatio),
+    MAX_CANVAS_SIDE_PIXELS,
+  );
 }
 
 /**

@@ -80,6 +80,17 @@ export class RoomState {
     );
   }
 
+  /** Returns whether only invited users can read the room. */
+  isPrivate() {
+    return (
+      this.getContent("m.room.join_rules").join_rule === "invite" && this.getHistoryVisibility() !== "world_readable"
+    );
+  }
+
+  getHistoryVisibility() {
+    return toText(this.getContent("m.room.history_visibility").history_visibility);
+  }
+
   getAlias() {
     return toText(this.getContent("m.room.canonical_alias").alias);
   }

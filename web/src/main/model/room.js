@@ -7,6 +7,7 @@ import { ModerationHistory } from "./moderation.js";
 import { RoomNetwork } from "./network.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId, readValue, writeValue } from "./storage.js";
+import { RelationTargets } from "./targets.js";
 import { Task } from "./task.js";
 import { Timeline } from "./timeline.js";
 import { UnreadTracker } from "./unread.js";
@@ -30,7 +31,12 @@ export class Room {
   network = new RoomNetwork(this);
   /** @type {ModerationHistory} */
   moderation = new ModerationHistory(this);
+  /** @type {RelationTargets} */
+  targets = new RelationTargets(this);
   membersTask = new Task();
+  /** Both counts are 0 until a sync has the room. */
+  joinedCount = 0;
+  invitedCount = 0;
   /** @type {string[]} the users after whom an unnamed room is named */
   heroIds = [];
   /** Increases whenever earlier events may have been hidden or revealed. */
@@ -126,6 +132,7 @@ export class Room {
     if (isFirstUpdate || update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
       this.historyRevision++;
       this.timeline.markStale();
+      this.targets.markStale();
       this.late.markStale();
       this.unread.markStale();
     }
@@ -137,7 +144,10 @@ export class Room {
     this.state.applyRedactions(events);
     this.historicState.applyRedactions(events);
     this.heroIds = update.summary?.["m.heroes"] ?? this.heroIds;
+    this.joinedCount = update.summary?.["m.joined_member_count"] ?? this.joinedCount;
+    this.invitedCount = update.summary?.["m.invited_member_count"] ?? this.invitedCount;
     this.timeline.addLiveEvents(events);
+    this.targets.addLiveEvents(events);
     this.late.addLiveEvents(events);
     const counts = update.unread_notifications;
     this.unread.applySync(events, counts && counts.notification_count + (counts["org.dunmore.weft.notice_count"] ?? 0));

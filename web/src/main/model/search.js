@@ -1,7 +1,8 @@
 /** @import { MatrixEvent } from "./events.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { applyRedactions, isMessage } from "./events.js";
+import { isMessage } from "./events.js";
+import { applyChanges } from "./relations.js";
 
 const PAGE_LENGTH = 20;
 const CONTEXT_EVENT_COUNT = 6;
@@ -63,7 +64,7 @@ export class Search {
    */
   applyTimeline(roomId, newEvents) {
     for (const result of this.results) {
-      if (result.roomId === roomId) result.events = applyRedactions(result.events, newEvents);
+      if (result.roomId === roomId) result.events = applyChanges(result.events, newEvents);
     }
   }
 }

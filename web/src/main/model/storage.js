@@ -2,7 +2,7 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "cache"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache"} Category */
 
 const SESSION_KEY = "weft.session";
 

@@ -1,8 +1,11 @@
+/** @import { Recording } from "./recording.js" */
 /** @import { Section } from "./room.js" */
 /** @import { Search } from "./search.js" */
 import { sleepMillis } from "./api.js";
 import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
 import { notifyChange } from "./changes.js";
+import { DirectChats } from "./direct-chats.js";
+import { FileRequests } from "./file-requests.js";
 import { Joins } from "./joins.js";
 import { Outbox } from "./outbox.js";
 import { Room } from "./room.js";
@@ -19,6 +22,10 @@ class Store {
   outbox = new Outbox(this.rooms);
   uploads = new Uploads(this.outbox);
   joins = new Joins(this.rooms);
+  directChats = new DirectChats(this.rooms, this.joins);
+  fileRequests = new FileRequests();
+  /** @type {Recording | undefined} */
+  recording;
   sync = new SyncLoop();
   hasSynced = false;
   /** The selected tab of the open room. */
@@ -30,6 +37,9 @@ class Store {
   startUpdates() {
     addEventListener("hashchange", () => {
       if (location.hash.slice(1) !== this.#selectedRoomId) this.selectRoom(location.hash.slice(1));
+    });
+    addEventListener("beforeunload", (event) => {
+      if (this.recording?.status === "recording" || this.fileRequests.hasRunningRequest()) event.preventDefault();
     });
     addEventListener("pagehide", () => this.#saveRooms());
     document.addEventListener("visibilitychange", () => (document.hidden ? this.#saveRooms() : notifyChange()));
@@ -82,12 +92,18 @@ class Store {
 
   /**
    * Shows the end of `room` after the user has written there. Without a connection the unread messages may be missing
-   * from the screen, so they stay unread.
+   * from the screen, and those of a heal lie among messages that the user has read, so these stay unread.
    * @param {Room} room
    */
   handleOwnMessage(room) {
     room.timeline.jumpToEvent("");
-    if (room.unread.count > 0 && !this.sync.failure) room.unread.markAllRead();
+    if (room.unread.count > 0 && !this.sync.failure && !room.unread.mayHaveLateMessages()) room.unread.markAllRead();
+  }
+
+  discardRecording() {
+    void this.recording?.releaseMicrophone();
+    this.recording = undefined;
+    notifyChange();
   }
 
   /** @param {string} panel */
@@ -106,6 +122,8 @@ class Store {
   /** Call it after each render, when the timeline's viewport is known. */
   startRequests() {
     this.joins.removeFinishedEntries();
+    this.joins.resumeAcceptedInvites();
+    this.directChats.acceptCrossedInvites();
     if (this.sync.failure) this.uploads.restartOrderTimeouts();
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
@@ -114,6 +132,7 @@ class Store {
     room.isDirty = true;
     if (room.isFromCache || this.sync.failure?.status === 0) return;
     if (this.panel === "chat" || room.section !== "join") room.timeline.startRequests();
+    room.targets.startRequest(this.panel === "late" ? (room.late.page?.events ?? []) : room.timeline.events);
     if (room.section !== "join") return room.moderation.startBanRequest();
     room.network.startRequests();
     if (this.panel === "chat") {
@@ -170,6 +189,7 @@ class Store {
       room.isJoinCanceled = knownRoom.isJoinCanceled;
     }
     room.applySync(section, update);
+    for (const { redacts } of update.timeline?.events ?? []) this.fileRequests.removeRequest(redacts);
     this.search?.applyTimeline(roomId, update.timeline?.events ?? []);
     this.rooms.set(roomId, room);
     if (section === "leave" && !room.getRemovalCause() && !this.#hasUnsentMessages(room)) this.removeRoom(roomId);

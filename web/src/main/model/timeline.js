@@ -2,10 +2,11 @@
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { applyRedactions, MEMBER_TYPE, MESSAGE_TYPES, SEAL_TYPE } from "./events.js";
+import { CONVERSATION_TYPES, MEMBER_TYPE, SEAL_TYPE } from "./events.js";
+import { applyChanges, losesEdit } from "./relations.js";
 import { Task } from "./task.js";
 
-const ROW_TYPES = [...MESSAGE_TYPES, MEMBER_TYPE, SEAL_TYPE];
+const ROW_TYPES = [...CONVERSATION_TYPES, MEMBER_TYPE, SEAL_TYPE];
 const FILTER = JSON.stringify({ types: ROW_TYPES, lazy_load_members: true });
 const PAGE_SIZE = 50;
 const MAX_WINDOW_SIZE = 200;
@@ -47,6 +48,8 @@ export class Timeline {
   #nextReloadMillis = 0;
   /** Of all live events. One that has no row, or has left the window, still orders its descendants. */
   #maxLiveTimestamp = 0;
+  /** Of all events that the server had when it last sent a page, also those from before the sync's start. */
+  #maxStoredTimestamp = 0;
   /** @type {LiveBatch[]} what the sync has delivered during the running request, whose response may lack it */
   #concurrentBatches = [];
   #room;
@@ -134,7 +137,11 @@ export class Timeline {
   /** @param {LiveBatch} batch */
   #applyLiveEvents({ newEvents, priorMaxTimestamp }) {
     const knownIds = new Set(this.events.map((event) => event.event_id));
-    let maxTimestamp = Math.max(priorMaxTimestamp, ...this.events.map((event) => event.origin_server_ts));
+    let maxTimestamp = Math.max(
+      priorMaxTimestamp,
+      this.#maxStoredTimestamp,
+      ...this.events.map((event) => event.origin_server_ts),
+    );
     const appended = [];
     for (const event of newEvents) {
       const isLatest = event.origin_server_ts > maxTimestamp;
@@ -144,7 +151,8 @@ export class Timeline {
       this.#isStale ||= !isLatest && !event.unsigned?.transaction_id;
       if (!this.#isStale && !this.edges.f) appended.push(event);
     }
-    this.events = applyRedactions([...this.events, ...appended], newEvents);
+    this.#isStale ||= this.events.some((event) => losesEdit(event, newEvents));
+    this.events = applyChanges([...this.events, ...appended], newEvents);
     this.#trimWindow();
   }
 
@@ -257,6 +265,7 @@ export class Timeline {
       throw error;
     });
     this.#room.historicState.applyEvents(page.state ?? []);
+    this.#maxStoredTimestamp = page["org.dunmore.weft.max_timestamp"] ?? 0;
     return {
       events: direction === "b" ? page.chunk.reverse() : page.chunk,
       edge: page.end ? { token: page.end } : null,

@@ -88,6 +88,24 @@ export class UnreadTracker {
     );
   }
 
+  /** Returns whether a message that has not been on the screen may precede, in the history, one that arrived before it. */
+  mayHaveLateMessages() {
+    const { timeline, late } = this.#room;
+    if (!this.#listTask.isCurrent()) return true;
+    const first = this.findFirstUnseen();
+    if (!first) return false;
+    const followers = timeline.isAboveViewport(first)
+      ? timeline.events.slice(timeline.findIndex(first.event_id) + 1)
+      : [];
+    const minUnreadIndex = Math.min(...this.#messages.map(getArrivalIndex));
+    return (
+      followers.some((event) => getArrivalIndex(event) < getArrivalIndex(first)) ||
+      (late.page?.events ?? []).some(
+        (event) => getArrivalIndex(event) >= minUnreadIndex && !this.#seenIds.has(event.event_id),
+      )
+    );
+  }
+
   markAllRead() {
     this.#pendingReceipt = this.lastArrival;
     this.#hasAllMessages = true;

@@ -28,7 +28,7 @@ export const FRENCH = {
   newPassword: "Nouveau mot de passe",
   changePassword: "Changer le mot de passe",
   passwordChanged: "Votre mot de passe est changé et vos autres appareils sont déconnectés.",
-  confirmLogout: "Se déconnecter et supprimer vos messages non envoyés ?",
+  confirmLogout: "Se déconnecter et supprimer vos brouillons et vos messages non envoyés ?",
   sessionExpired: "Votre session a pris fin. Reconnectez-vous ; vos messages non envoyés sont conservés.",
   loggedOutLocally:
     "Cet appareil a oublié votre session. Le serveur n’a pas répondu et peut encore le compter parmi vos appareils.",
@@ -65,6 +65,11 @@ export const FRENCH = {
   messagePerson: "Écrire à une personne",
   person: "Personne",
   startChat: "Démarrer la discussion",
+  earlierChat: "discussion antérieure",
+  chatHasEarlierRoom: "Cette discussion a été créée deux fois. Certains messages antérieurs sont dans l’autre salon.",
+  chatContinuesElsewhere: "Cette discussion a été créée deux fois. Elle continue dans l’autre salon.",
+  joinWaitsForHeal:
+    "Acceptée. Aucun serveur de ce salon n’est joignable ; vous le rejoindrez dès que possible, tant que cette page est ouverte.",
   inviteFrom: "Invitation de {user}",
   accept: "Accepter",
   decline: "Refuser",
@@ -104,6 +109,11 @@ export const FRENCH = {
     "Un modérateur a masqué votre compte ou votre serveur. Personne ne voit vos nouveaux messages dans ce salon.",
   arrivedLate: "Arrivé avec {duration} de retard",
   concurrentWithBan: "Écrit sans connaissance du bannissement de son auteur",
+  edited: "Modifié",
+  editedMessage: "A modifié ce message",
+  targetUnavailable: "Renvoie à un message que vous ne pouvez pas lire",
+  pollUnsupported: "Ceci est un sondage. Cette page ne permet ni de voter ni de voir les votes.",
+  pollEnded: "A demandé la fin du sondage",
   messageRemoved: "Message supprimé",
   messageUnsupported: "Cette page ne peut pas afficher ce message",
   startOfHistory: "Aucun message plus ancien.",
@@ -136,6 +146,11 @@ export const FRENCH = {
   unreachableSince: "{unreachable} serveur sur {count} injoignable depuis {time}",
   unreachableFirstSince: "{unreachable} serveurs sur {count} injoignables, le premier depuis {time}",
   sinceTime: "depuis {time} ({duration})",
+  noOtherServer: "Aucun autre serveur ne l’a rejoint : ses messages restent pour l’instant sur votre serveur.",
+  aloneUntilAccepted:
+    "Personne d’autre ne peut encore lire cette discussion : {user} n’a pas accepté l’invitation, ou sa réponse n’a pas atteint votre serveur.",
+  aloneAfterDecline: "Personne d’autre ne peut lire cette discussion : {user} a refusé l’invitation.",
+  aloneAfterLeave: "Personne d’autre ne peut lire les nouveaux messages : {user} n’est plus dans cette discussion.",
   inviteUndelivered: "{user} ne peut pas lire cette discussion : {state}",
   recovering:
     "Ce serveur a perdu des données récentes et les récupère auprès des autres serveurs. Des messages peuvent manquer.",
@@ -155,6 +170,8 @@ export const FRENCH = {
   findPerson: "Chercher une personne ou un serveur",
   invitePerson: "Inviter une personne",
   invite: "Inviter",
+  confirmDisclosingInvite:
+    "Inviter {target} ? Cette personne pourra lire tous les messages antérieurs de cette discussion.",
   labelModerator: "modérateur",
   labelInvited: "invité",
   inviteSending: "invitation pas encore livrée",

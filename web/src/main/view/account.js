@@ -1,4 +1,5 @@
 import { changePassword, fetchDisplayName, logOut, setDisplayName } from "../model/account.js";
+import { listValues } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
 import { Button, ErrorText, Field, Form } from "./controls.js";
@@ -60,6 +61,8 @@ function DisplayNameForm() {
 }
 
 function confirmLogout() {
-  if (store.uploads.items.length === 0 && store.outbox.messages.every((message) => message.eventId)) return logOut();
+  const hasDraft = listValues("draft").length > 0 || [...store.rooms.values()].some((room) => room.draftText);
+  const hasUnsentMessage = store.uploads.items.length > 0 || store.outbox.messages.some(({ eventId }) => !eventId);
+  if (!hasDraft && !hasUnsentMessage && !store.recording) return logOut();
   return showConfirmation({ question: getText("confirmLogout"), label: "logOut", action: logOut });
 }

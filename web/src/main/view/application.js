@@ -10,6 +10,7 @@ import { RoomView } from "./room.js";
 import { CreateRoomForm, DirectMessageForm, RoomFinder } from "./room-forms.js";
 import { RoomList } from "./room-list.js";
 import { SearchPanel } from "./search.js";
+import { VoiceRecorder } from "./upload.js";
 
 export function Application() {
   const room = store.getOpenRoom();
@@ -41,6 +42,7 @@ export function Application() {
       // The key discards all elements and view state of one room when another is opened.
       room ? h(RoomView, { key: room, room }) : h("p", { id: "no-room", class: "detail" }, getText("chooseRoom")),
     ),
+    store.recording && h(VoiceRecorder, { recording: store.recording }),
     renderOpenDialog(),
   );
 }

@@ -1,7 +1,9 @@
 /** @import { MatrixEvent } from "../model/events.js" */
+/** @import { FileRequest } from "../model/file-requests.js" */
 import { ApiError } from "../model/api.js";
-import { fetchFile, fetchThumbnail, toMediaUri } from "../model/downloads.js";
+import { fetchThumbnail, toMediaUri } from "../model/downloads.js";
 import { toText } from "../model/events.js";
+import { store } from "../model/store.js";
 import { formatByteCount, formatDuration, getText } from "../text/translate.js";
 import { Button, ErrorText } from "./controls.js";
 import { h, useEffect, useRef, useState } from "./preact.js";
@@ -19,17 +21,16 @@ const PLAYER_TAGS = new Map([
 ]);
 
 /**
- * Fetches `uri` unless it is empty, and holds the result as a blob URL while the component is mounted.
- * @param {typeof fetchFile} fetchBlob
+ * Fetches the thumbnail of `uri` unless it is empty, and holds the result as a blob URL while the component is mounted.
  * @param {string} uri
  */
-function useMedia(fetchBlob, uri) {
+function useThumbnail(uri) {
   const [state, setState] = useState(/** @type {{url?: string, isDelayed?: boolean, error?: unknown}} */ ({}));
   useEffect(() => {
     if (!uri) return undefined;
     const controller = new AbortController();
     let url = "";
-    fetchBlob(uri, controller.signal, () => setState({ isDelayed: true }))
+    fetchThumbnail(uri, controller.signal, () => setState({ isDelayed: true }))
       .then((blob) => {
         controller.signal.throwIfAborted();
         url = URL.createObjectURL(blob);
@@ -41,7 +42,7 @@ function useMedia(fetchBlob, uri) {
       URL.revokeObjectURL(url);
       setState({});
     };
-  }, [fetchBlob, uri]);
+  }, [uri]);
   return state;
 }
 
@@ -52,38 +53,39 @@ export function getFileName(content) {
 
 /**
  * A message's file. Only a preview is fetched without a click.
- * @param {{content: MatrixEvent["content"]}} props
+ * @param {{eventId: string, content: MatrixEvent["content"], request: FileRequest | undefined}} props
  */
-export function Attachment({ content }) {
+export function Attachment({ eventId, content, request }) {
   const uri = toMediaUri(content.url);
   const { size, duration, thumbnail_url: thumbnailUrl } = content.info ?? {};
   const isSmallImage = content.msgtype === "m.image" && Number.isFinite(size) && size <= MAX_PREVIEW_SOURCE_BYTES;
   const previewUri = toMediaUri(thumbnailUrl) || (isSmallImage ? uri : "");
   const name = getFileName(content).replace(INVISIBLE_CHARACTERS, "");
   const playerTag = PLAYER_TAGS.get(content.msgtype);
-  const [isRequested, setRequested] = useState(false);
-  const { url, isDelayed, error } = useMedia(fetchFile, isRequested ? uri : "");
-  const link = useRef(/** @type {HTMLAnchorElement | null} */ (null));
-  useEffect(() => {
-    if (url && !playerTag) link.current?.click();
-  }, [url, playerTag]);
+  // A voice note that arrived while its message was not on the screen does not start by itself.
+  const [isRequestedHere, setRequestedHere] = useState(false);
+  const { url, isDelayed, error } = request ?? {};
+  const startRequest = () => {
+    setRequestedHere(true);
+    void store.fileRequests.startRequest(eventId, uri, playerTag ? undefined : name);
+  };
   return h(
     "div",
     { class: "attachment" },
     previewUri && h(Preview, { uri: previewUri, name }),
     h("p", { class: "text", dir: "auto" }, content["org.matrix.msc3245.voice"] ? getText("voiceNote") : name),
-    url && playerTag && h(playerTag, { src: url, controls: true, autoplay: true }),
+    url && playerTag && h(playerTag, { src: url, controls: true, autoplay: isRequestedHere }),
     h(
       "div",
       { class: "controls" },
       Number.isFinite(duration) && h("bdi", { class: "detail" }, formatDuration(duration)),
       Number.isFinite(size) && h("bdi", { class: "detail" }, formatByteCount(size)),
-      isRequested && !url && !error && renderProgress(isDelayed),
+      request && !url && !error && renderProgress(isDelayed),
       url
-        ? h("a", { ref: link, href: url, download: name }, getText("download"))
+        ? h("a", { href: url, download: name }, getText("download"))
         : h(Button, {
-            label: isRequested ? "cancel" : playerTag ? "play" : "download",
-            action: () => setRequested(!isRequested),
+            label: request ? "cancel" : playerTag ? "play" : "download",
+            action: request ? () => store.fileRequests.removeRequest(eventId) : startRequest,
           }),
     ),
     error instanceof ApiError && error.status === 413
@@ -99,7 +101,7 @@ export function Attachment({ content }) {
 function Preview({ uri, name }) {
   const element = useRef(/** @type {HTMLDivElement | null} */ (null));
   const [isVisible, setVisible] = useState(false);
-  const { url, isDelayed, error } = useMedia(fetchThumbnail, isVisible ? uri : "");
+  const { url, isDelayed, error } = useThumbnail(isVisible ? uri : "");
   useEffect(() => {
     const observer = new IntersectionObserver((entries) => setVisible(entries[entries.length - 1].isIntersecting));
     if (element.current) observer.observe(element.current);

@@ -2,8 +2,8 @@
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
 import { Form } from "./controls.js";
-import { h, useRef, useState } from "./preact.js";
-import { AttachButton, CAN_RECORD, SymbolButton, VoiceRecorder } from "./upload.js";
+import { h, useRef } from "./preact.js";
+import { AttachButton, RecordButton } from "./upload.js";
 
 /** An on-screen keyboard has no Shift+Enter, so there Enter inserts a line break and only the button sends. */
 const TOUCH_SCREEN = matchMedia("(pointer: coarse)");
@@ -11,7 +11,6 @@ const TOUCH_SCREEN = matchMedia("(pointer: coarse)");
 /** @param {{room: Room}} props */
 export function Composer({ room }) {
   const input = useRef(/** @type {HTMLTextAreaElement | null} */ (null));
-  const [isRecording, setRecording] = useState(false);
   const sendDraft = () => {
     input.current?.focus();
     if (!room.draftText.trim()) return;
@@ -25,7 +24,7 @@ export function Composer({ room }) {
     event.preventDefault();
     input.current?.form?.requestSubmit();
   };
-  if (isRecording) return h(VoiceRecorder, { room, closeRecorder: () => setRecording(false) });
+  if (store.recording?.roomId === room.id) return null;
   return h(
     "div",
     { id: "composer" },
@@ -45,9 +44,7 @@ export function Composer({ room }) {
         onInput: () => room.setDraft(input.current?.value ?? ""),
         onKeyDown: handleKey,
       }),
-      CAN_RECORD &&
-        !room.draftText &&
-        h(SymbolButton, { label: "recordVoiceNote", symbol: "●", action: () => setRecording(true) }),
+      !room.draftText && h(RecordButton, { room }),
     ),
   );
 }

@@ -1,6 +1,8 @@
 /** @import { MatrixEvent } from "../model/events.js" */
+/** @import { FileRequest } from "../model/file-requests.js" */
 import { toMediaUri } from "../model/downloads.js";
-import { isRedacted, toText } from "../model/events.js";
+import { isRedacted, REACTION_TYPE, toText } from "../model/events.js";
+import { findLatestEdit, getCurrentContent, isEdit } from "../model/relations.js";
 import { getText } from "../text/translate.js";
 import { Attachment, getFileName } from "./attachment.js";
 import { h } from "./preact.js";
@@ -13,18 +15,66 @@ const LINK = new RegExp(
   "iu",
 );
 
+const GEO_URI = /^geo:(-?\d{1,2}(?:\.\d{1,20})?),(-?\d{1,3}(?:\.\d{1,20})?)(?=$|[,;])/i;
+/** The types whose content has a body, and may have a file. */
+const BODY_TYPES = ["m.room.message", "m.sticker"];
+/** Clients ignore the further answers of a poll. */
+const MAX_ANSWER_COUNT = 20;
+
 /**
- * The content of a message. It is the only component that depends on the message's type.
- * @param {{event: MatrixEvent}} props
+ * The content of a message. This module alone depends on the message's type.
+ * @param {{event: MatrixEvent, fileRequest: FileRequest | undefined}} props
  */
-export function MessageBody({ event }) {
-  if (isRedacted(event)) return h("p", { class: "removed" }, getText("messageRemoved"));
-  const text = event.type === "m.room.message" ? toText(event.content.body) : "";
-  if (event.type === "m.room.message" && toMediaUri(event.content.url)) {
-    const hasCaption = text && text !== getFileName(event.content);
-    return [h(Attachment, { content: event.content }), hasCaption && h(LinkedText, { text })];
-  }
-  return text ? h(LinkedText, { text }) : h("p", { class: "removed" }, getText("messageUnsupported"));
+export function MessageBody({ event, fileRequest }) {
+  const content = getCurrentContent(event);
+  const text = getPlainText(event);
+  const hasFile = BODY_TYPES.includes(event.type) && toMediaUri(content.url);
+  const [geoUri, latitude, longitude] =
+    (content.msgtype === "m.location" && GEO_URI.exec(toText(content.geo_uri))) || [];
+  if (!text && !hasFile && !geoUri) return h("p", { class: "removed" }, summarizeEvent(event));
+  const answers = findPoll(event)?.answers;
+  return [
+    hasFile && h(Attachment, { eventId: event.event_id, content, request: fileRequest }),
+    text && !(hasFile && text === getFileName(content)) && h(LinkedText, { text }),
+    geoUri && h("a", { class: "location", href: geoUri, dir: "ltr" }, `${latitude}, ${longitude}`),
+    Array.isArray(answers) && [
+      h(
+        "ul",
+        { class: "answers" },
+        answers.slice(0, MAX_ANSWER_COUNT).map((answer) => h("li", { dir: "auto" }, getPollText(answer))),
+      ),
+      h("p", { class: "removed" }, getText("pollUnsupported")),
+    ],
+    (findLatestEdit(event) || isEdit(event)) && h("p", { class: "edited detail" }, getText("edited")),
+  ];
+}
+
+/**
+ * Returns the text of `event`, or a placeholder.
+ * @param {MatrixEvent} event
+ */
+export function summarizeEvent(event) {
+  return getPlainText(event) || getText(isRedacted(event) ? "messageRemoved" : "messageUnsupported");
+}
+
+/** @param {MatrixEvent} event */
+function getPlainText(event) {
+  if (event.type === REACTION_TYPE) return toText(event.content["m.relates_to"]?.key);
+  if (event.type.endsWith(".poll.end") && !isRedacted(event)) return getText("pollEnded");
+  return BODY_TYPES.includes(event.type)
+    ? toText(getCurrentContent(event).body)
+    : getPollText(findPoll(event)?.question);
+}
+
+/** @param {MatrixEvent} event */
+function findPoll(event) {
+  const content = getCurrentContent(event);
+  return event.type.endsWith(".poll.start") ? (content["m.poll"] ?? content[event.type]) : undefined;
+}
+
+/** @param {any} part the question or an answer of a poll, in the stable or the unstable format */
+function getPollText(part) {
+  return toText(part?.["org.matrix.msc1767.text"]) || toText(part?.["m.text"]) || toText(part?.["m.text"]?.[0]?.body);
 }
 
 /** @param {{text: string}} props */

@@ -1,10 +1,12 @@
 /** @import { MatrixEvent } from "../model/events.js" */
+/** @import { FileRequest } from "../model/file-requests.js" */
 /** @import { OutgoingMessage } from "../model/outbox.js" */
 /** @import { Room } from "../model/room.js" */
 import { redactEvent } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
 import { toMediaUri } from "../model/downloads.js";
 import { isRedacted } from "../model/events.js";
+import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
@@ -12,6 +14,7 @@ import { Button, ErrorText, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
 import { LinkedText, MessageBody } from "./message-body.js";
 import { h, memoizeComponent } from "./preact.js";
+import { Quotation } from "./quotation.js";
 import { getRoomTitle } from "./room-list.js";
 
 /**
@@ -21,7 +24,12 @@ import { getRoomTitle } from "./room-list.js";
  * @property {boolean} [isLowerBound]
  * @property {number} [serverCount]
  *
- * @typedef {Delivery & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {object} References
+ * @property {MatrixEvent | null | undefined} target the event that the message answers, edits or reacts to
+ * @property {string} targetName the display name of that event's sender
+ * @property {FileRequest | undefined} fileRequest
+ *
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -33,11 +41,15 @@ const MemoizedMessage = memoizeComponent(Message);
  * @param {Delivery} delivery
  */
 export function renderMessage(room, event, delivery) {
+  const target = room.targets.findTarget(event);
   return h(MemoizedMessage, {
     key: event.event_id,
     room,
     event,
     displayName: room.getDisplayName(event.sender),
+    target,
+    targetName: target ? room.getDisplayName(target.sender) : "",
+    fileRequest: store.fileRequests.requestsByEventId.get(event.event_id),
     canRedact: room.section === "join" && (event.sender === ownUserId || room.state.hasPower(ownUserId, "redact")),
     dayOfMonth: new Date().getDate(),
     ...delivery,
@@ -45,13 +57,17 @@ export function renderMessage(room, event, delivery) {
 }
 
 /** @param {MessageProps} props */
-function Message({ room, event, displayName, canRedact, arrivalTime, ...delivery }) {
+function Message({ room, event, displayName, canRedact, arrivalTime, target, targetName, fileRequest, ...delivery }) {
   const isOwn = event.sender === ownUserId;
+  const targetId = getTargetId(event);
+  // The quotation has the latest text, whereas this edit may itself be obsolete, or belong to a removed message.
+  const isQuotedEdit = target ? isValidEdit(event, target) : target === undefined && targetId && isEdit(event);
   return h(
     "li",
     { class: isOwn ? "message own" : "message", "data-event-id": event.event_id },
     !isOwn && h("p", { class: "sender" }, h(UserName, { userId: event.sender, displayName })),
-    h(MessageBody, { event }),
+    targetId && h(Quotation, { target, displayName: targetName, showTarget: () => store.selectEvent(room, targetId) }),
+    isQuotedEdit ? h("p", { class: "detail" }, getText("editedMessage")) : h(MessageBody, { event, fileRequest }),
     h(
       "footer",
       { class: "detail" },

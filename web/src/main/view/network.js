@@ -1,5 +1,6 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
+import { MEMBER_TYPE } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
@@ -31,6 +32,7 @@ export function NetworkBanners({ room }) {
   const { server_count: count, pending_event_count: pendingCount } = status;
   const unreachable = status.unreachable.filter((entry) => !entry.invited);
   const invite = status.undelivered_invites?.find(({ sender }) => sender === ownUserId);
+  const isAlone = !invite && room.joinedCount === 1 && room.heroIds.length > 0;
   const received = room.network.receivedCount;
   const total = received + pendingCount;
   return h(
@@ -56,6 +58,7 @@ export function NetworkBanners({ room }) {
           state: getText(INVITE_LABELS[invite.state] ?? "inviteSending"),
         }),
       ),
+    isAlone && h("p", { id: "no-readers", class: "banner warning", role: "status" }, explainMissingReaders(room)),
     pendingCount > 0 &&
       h(
         "label",
@@ -66,15 +69,25 @@ export function NetworkBanners({ room }) {
   );
 }
 
+/** @param {Room} room has no other joined user, but an invitee or a former member */
+function explainMissingReaders(room) {
+  const [user] = room.heroIds;
+  if (room.invitedCount > 0) return getText("aloneUntilAccepted", { user });
+  const member = room.state.getEvent(MEMBER_TYPE, user);
+  const hasDeclined = member?.sender === user && member.unsigned?.prev_content?.membership === "invite";
+  return getText(hasDeclined ? "aloneAfterDecline" : "aloneAfterLeave", { user });
+}
+
 /** @param {{room: Room}} props */
 export function NetworkPanel({ room }) {
   const status = getCurrentStatus(room);
   if (!status) return h("p", { class: "scrolling detail" }, getText(store.sync.failure ? "noConnection" : "loading"));
+  const reachableKey = status.server_count > 1 ? "noneUnreachable" : "noOtherServer";
   return h(
     "section",
     { class: "scrolling" },
     h("h3", null, getText("serverCount", { count: status.server_count })),
-    h("p", { class: "detail" }, getText(status.unreachable.length > 0 ? "unreachableHint" : "noneUnreachable")),
+    h("p", { class: "detail" }, getText(status.unreachable.length > 0 ? "unreachableHint" : reachableKey)),
     h(
       "ul",
       { id: "unreachable-list", class: "rows" },

@@ -3,6 +3,7 @@
 import { inviteUser, leaveRoom, parseUserId } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
 import { getServerName, POWER_TYPE } from "../model/events.js";
+import { createNameFilter } from "../model/folding.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
@@ -33,12 +34,11 @@ export function PeoplePanel({ room }) {
     ]),
   ];
   const serverNames = [...new Set([...userIds.map(getServerName), ...state.listSealTargets("server")])];
-  const matchingIds = userIds.filter((userId) =>
-    `${userId} ${state.getDisplayName(userId)}`.toLowerCase().includes(searchText),
-  );
-  const matchingServers = serverNames.filter((name) => name.includes(searchText));
+  const matchesName = createNameFilter(searchText);
+  const matchingIds = userIds.filter((userId) => matchesName(`${userId} ${state.getDisplayName(userId)}`));
+  const matchingServers = serverNames.filter(matchesName);
   /** @param {{currentTarget: HTMLInputElement}} event */
-  const handleSearch = ({ currentTarget }) => setSearchText(currentTarget.value.trim().toLowerCase());
+  const handleSearch = ({ currentTarget }) => setSearchText(currentTarget.value);
   return h(
     "section",
     { class: "scrolling" },
@@ -46,7 +46,7 @@ export function PeoplePanel({ room }) {
     state.hasPower(ownUserId, "invite") &&
       h(
         Form,
-        { label: "invite", action: ({ user }) => inviteUser(room, parseUserId(user)) },
+        { label: "invite", action: ({ user }) => confirmInvite(room, parseUserId(user)) },
         h(UserField, { label: "invitePerson" }),
       ),
     h(Field, { label: "findPerson", name: "search", type: "search", onInput: handleSearch }),
@@ -135,5 +135,22 @@ async function confirmLeave(room) {
     warning: room.state.isLastModerator() ? getText(warningKey) : undefined,
     label: "leaveRoom",
     action: () => leaveRoom(room),
+  });
+}
+
+/**
+ * Asks first if the invite would disclose a direct chat, as it does in rooms that other clients or earlier releases created.
+ * @param {Room} room
+ * @param {string} userId
+ */
+function confirmInvite(room, userId) {
+  const action = () => inviteUser(room, userId);
+  const isDirectChat = !room.getExplicitName() && room.heroIds.length === 1;
+  const isThirdUser = isDirectChat && ![ownUserId, ...room.heroIds].includes(userId);
+  if (!isThirdUser || ["invited", "joined"].includes(room.state.getHistoryVisibility())) return action();
+  return showConfirmation({
+    question: getText("confirmDisclosingInvite", { target: userId }),
+    label: "invite",
+    action,
   });
 }

@@ -37,6 +37,8 @@ function renderRoom({ room, title }) {
   const hasRefusal =
     store.outbox.messages.some((message) => message.roomId === room.id && message.isRefused) ||
     store.uploads.listUploads(room.id).some((upload) => upload.error);
+  const isEarlierChat = store.directChats.listRooms(room)[0] !== room;
+  if (isEarlierChat && !isOpen && !hasRefusal && !room.draftText && room.unread.count === 0) return null;
   return h(
     "li",
     { key: room.id },
@@ -44,6 +46,7 @@ function renderRoom({ room, title }) {
       "button",
       { type: "button", class: "room", "aria-current": isOpen, onClick: () => store.selectRoom(room.id) },
       h("bdi", null, title),
+      isEarlierChat && h("span", { class: "label" }, getText("earlierChat")),
       hasRefusal && h("span", { class: "label error" }, getText("notSent")),
       room.section === "leave"
         ? h("span", { class: "label warning" }, getText("notMember"))
@@ -67,9 +70,14 @@ function renderInvite({ room, title }) {
 }
 
 /** @param {PendingJoin} join */
-export function renderJoinState({ address, startMillis, progress, failure }) {
+export function renderJoinState({ address, startMillis, progress, failure, isUnreachable }) {
   const received = progress?.event_count ?? 0;
   const total = received + (progress?.pending_event_count ?? 0);
+  if (isUnreachable && total === 0)
+    return [
+      h("p", { class: "detail" }, getText("joinWaitsForHeal")),
+      h(Button, { label: "cancel", action: () => store.joins.removeEntry(address) }),
+    ];
   const details = [
     getText("joining", { duration: formatDuration(Date.now() - startMillis) }),
     total > 0 && getText("joinProgress", { received, total }),

@@ -70,7 +70,29 @@ export function RoomView({ room }) {
 
 /** @param {{room: Room}} props */
 function ChatPanel({ room }) {
-  return h(Fragment, null, h(TimelineView, { room }), h(room.section === "join" ? Composer : RemovalNotice, { room }));
+  const [current, ...earlierRooms] = store.directChats.listRooms(room);
+  return h(
+    Fragment,
+    null,
+    (room === current ? earlierRooms : [current]).map((other) => renderChatLink(other, other === current)),
+    h(TimelineView, { room }),
+    room.section !== "join"
+      ? h(RemovalNotice, { room })
+      : (room === current || room.draftText) && h(Composer, { room }),
+  );
+}
+
+/**
+ * @param {Room} room another room of the same direct chat
+ * @param {boolean} isCurrent whether the chat continues there
+ */
+function renderChatLink(room, isCurrent) {
+  return h(
+    "p",
+    { key: room.id, class: "banner chat-link" },
+    getText(isCurrent ? "chatContinuesElsewhere" : "chatHasEarlierRoom"),
+    h(Button, { label: "open", action: () => store.selectRoom(room.id) }),
+  );
 }
 
 /** @param {{room: Room}} props */

@@ -71,7 +71,7 @@ function renderResult(search, result) {
           { class: "sender" },
           h(UserName, { userId: event.sender, displayName: room?.getDisplayName(event.sender) ?? "" }),
         ),
-        h(MessageBody, { event }),
+        h(MessageBody, { event, fileRequest: store.fileRequests.requestsByEventId.get(event.event_id) }),
         h("footer", { class: "detail" }, h("bdi", null, formatTime(event.origin_server_ts))),
       ),
     ),

@@ -1,6 +1,6 @@
 /** @import { MatrixEvent } from "../model/events.js" */
 /** @import { Room } from "../model/room.js" */
-import { isMessage } from "../model/events.js";
+import { CONVERSATION_TYPES, isMessage } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
@@ -42,12 +42,13 @@ export function TimelineView({ room }) {
  * @returns {import("preact").ComponentChild[]}
  */
 function renderRows(room, event) {
-  if (!isMessage(event))
+  if (!CONVERSATION_TYPES.includes(event.type))
     return [h(Notice, { key: event.event_id, event, isCanceled: room.moderation.isCanceled(event) })];
-  const delivery = event.sender === ownUserId && {
-    ...room.network.getHolders(event),
-    serverCount: room.network.status?.server_count,
-  };
+  const delivery = event.sender === ownUserId &&
+    isMessage(event) && {
+      ...room.network.getHolders(event),
+      serverCount: room.network.status?.server_count,
+    };
   const row = renderMessage(room, event, { arrivalTime: room.late.arrivalTimesById.get(event.event_id), ...delivery });
   if (event.event_id !== room.unread.dividerId) return [row];
   return [h("li", { key: "divider", class: "divider" }, getText("newMessages")), row];

@@ -1,17 +1,14 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { Upload } from "../model/uploads.js" */
 import { ApiError } from "../model/api.js";
+import { notifyChange } from "../model/changes.js";
+import { CAN_RECORD, Recording } from "../model/recording.js";
 import { store } from "../model/store.js";
 import { FileSizeError } from "../model/uploads.js";
 import { formatByteCount, getText } from "../text/translate.js";
 import { Button, ErrorText } from "./controls.js";
-import { Fragment, h, useEffect, useRef, useState } from "./preact.js";
-
-/** Speech is clear at this rate, and a minute takes 120 kB. */
-const VOICE_BITS_PER_SECOND = 16_000;
-
-/** Browsers offer the microphone only over HTTPS. */
-export const CAN_RECORD = Boolean(navigator.mediaDevices && globalThis.MediaRecorder);
+import { Fragment, h, useRef } from "./preact.js";
+import { getRoomTitle } from "./room-list.js";
 
 /**
  * @param {Room} room
@@ -24,7 +21,7 @@ function sendFile(room, file, voiceMillis) {
 }
 
 /** @param {{label: import("../text/translate.js").TextKey, symbol: string, action: () => void}} props */
-export function SymbolButton({ label, symbol, action }) {
+function SymbolButton({ label, symbol, action }) {
   return h("button", { type: "button", "aria-label": getText(label), title: getText(label), onClick: action }, symbol);
 }
 
@@ -44,56 +41,41 @@ export function AttachButton({ room }) {
   );
 }
 
-/**
- * Records from the microphone while it is mounted.
- * @param {{room: Room, closeRecorder: () => void}} props
- */
-export function VoiceRecorder({ room, closeRecorder }) {
-  const [state, setState] = useState(/** @type {{sendRecording?: () => void, hasFailed?: boolean}} */ ({}));
-  useEffect(() => {
-    const microphone = navigator.mediaDevices.getUserMedia({ audio: true });
-    microphone
-      .then((stream) => setState({ sendRecording: startRecording(room, stream) }))
-      .catch(() => setState({ hasFailed: true }));
-    return () =>
-      microphone.then(
-        (stream) => {
-          for (const track of stream.getTracks()) track.stop();
-        },
-        () => {},
-      );
-  }, [room]);
-  const sendAndClose = () => {
-    state.sendRecording?.();
-    closeRecorder();
+/** @param {{room: Room}} props */
+export function RecordButton({ room }) {
+  const startRecording = () => {
+    store.recording = new Recording(room.id);
+    notifyChange();
   };
-  const statusKey = state.sendRecording ? "recording" : state.hasFailed ? "noMicrophone" : "allowMicrophone";
-  return h(
-    "div",
-    { id: "recorder" },
-    h("p", { role: "status" }, getText(statusKey)),
-    h(Button, { label: "cancel", action: closeRecorder }),
-    state.sendRecording && h(Button, { label: "send", class: "primary", action: sendAndClose }),
+  return (
+    CAN_RECORD && !store.recording && h(SymbolButton, { label: "recordVoiceNote", symbol: "●", action: startRecording })
   );
 }
 
 /**
- * Returns a function that ends the recording and sends it.
- * @param {Room} room
- * @param {MediaStream} stream
+ * Stays on the screen in every tab and room for as long as the microphone is in use.
+ * @param {{recording: Recording}} props
  */
-function startRecording(room, stream) {
-  const recorder = new MediaRecorder(stream, { audioBitsPerSecond: VOICE_BITS_PER_SECOND });
-  /** @type {Promise<BlobEvent>} */
-  const result = new Promise((resolve) => recorder.addEventListener("dataavailable", resolve));
-  const startMillis = performance.now();
-  recorder.start();
-  return async () => {
-    recorder.stop();
-    const { data, timeStamp } = await result;
-    const name = `voice-note.${/ogg|mp4/.exec(data.type)?.[0] ?? "webm"}`;
-    sendFile(room, new File([data], name, { type: data.type }), Math.round(timeStamp - startMillis));
+export function VoiceRecorder({ recording }) {
+  const room = store.rooms.get(recording.roomId);
+  const sendRecording = async () => {
+    const { file, durationMillis } = await recording.finishRecording();
+    if (room) sendFile(room, file, durationMillis);
+    store.discardRecording();
   };
+  return h(
+    "div",
+    { id: "recorder" },
+    h(
+      "p",
+      { role: "status" },
+      getText(recording.status),
+      " ",
+      room && room !== store.getOpenRoom() && h("bdi", null, getRoomTitle(room)),
+    ),
+    h(Button, { label: "cancel", action: () => store.discardRecording() }),
+    room && recording.status === "recording" && h(Button, { label: "send", class: "primary", action: sendRecording }),
+  );
 }
 
 /** @param {Upload} upload */

@@ -1,0 +1,64 @@
+/** @import { MatrixEvent } from "./events.js" */
+/** @import { Room } from "./room.js" */
+import { callApi, encodePath, requireApiError } from "./api.js";
+import { applyChanges, getTargetId, losesEdit } from "./relations.js";
+import { Task } from "./task.js";
+
+/** The events that the timeline's replies, edits and reactions refer to. Those outside its window are fetched. */
+export class RelationTargets {
+  /** @type {Map<string, MatrixEvent | null>} null if the server does not show the event */
+  #eventsById = new Map();
+  /** @type {MatrixEvent[]} what the sync has delivered during the running request, whose response may lack it */
+  #concurrentEvents = [];
+  #task = new Task();
+  #room;
+
+  /** @param {Room} room */
+  constructor(room) {
+    this.#room = room;
+  }
+
+  markStale() {
+    this.#eventsById = new Map();
+  }
+
+  /**
+   * Returns the target of `event`: null if the user cannot read it, and undefined if there is none or it is not loaded.
+   * @param {MatrixEvent} event
+   */
+  findTarget(event) {
+    const targetId = getTargetId(event);
+    const { timeline } = this.#room;
+    return targetId ? (timeline.events[timeline.findIndex(targetId)] ?? this.#eventsById.get(targetId)) : undefined;
+  }
+
+  /** @param {MatrixEvent[]} newEvents */
+  addLiveEvents(newEvents) {
+    if (this.#task.isRunning) this.#concurrentEvents.push(...newEvents);
+    for (const [eventId, event] of this.#eventsById) {
+      if (event ? losesEdit(event, newEvents) : newEvents.some((newEvent) => newEvent.event_id === eventId))
+        this.#eventsById.delete(eventId);
+      else if (event) this.#eventsById.set(eventId, applyChanges([event], newEvents)[0]);
+    }
+  }
+
+  /** @param {MatrixEvent[]} shownEvents the events whose targets are needed, the most urgent last */
+  startRequest(shownEvents) {
+    const usedIds = new Set(shownEvents.map(getTargetId));
+    const eventsById = this.#eventsById;
+    for (const eventId of eventsById.keys()) if (!usedIds.has(eventId)) eventsById.delete(eventId);
+    const child = shownEvents.findLast((event) => getTargetId(event) && this.findTarget(event) === undefined);
+    if (!child) return;
+    this.#task.startIfDue(async () => {
+      const targetId = getTargetId(child);
+      this.#concurrentEvents = [];
+      try {
+        eventsById.set(targetId, await callApi("GET", encodePath`/rooms/${this.#room.id}/event/${targetId}`));
+      } catch (error) {
+        if (requireApiError(error).isTemporary()) throw error;
+        eventsById.set(targetId, null);
+      }
+      this.addLiveEvents(this.#concurrentEvents.splice(0));
+    });
+  }
+}

@@ -1,0 +1,19 @@
+/** @import { MatrixEvent } from "../model/events.js" */
+import { getText } from "../text/translate.js";
+import { UserName } from "./controls.js";
+import { summarizeEvent } from "./message-body.js";
+import { h } from "./preact.js";
+
+/**
+ * The message that a reply, an edit or a reaction refers to.
+ * @param {{target: MatrixEvent | null | undefined, displayName: string, showTarget: () => void}} props
+ */
+export function Quotation({ target, displayName, showTarget }) {
+  if (!target) return h("p", { class: "quotation detail" }, getText(target === null ? "targetUnavailable" : "loading"));
+  return h(
+    "button",
+    { type: "button", class: "quotation", onClick: showTarget },
+    h("span", { class: "detail" }, h(UserName, { userId: target.sender, displayName })),
+    h("span", { dir: "auto" }, summarizeEvent(target)),
+  );
+}
