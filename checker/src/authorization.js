@@ -2,8 +2,19 @@
 import { isObject } from "./content.js";
 import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, SEAL, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName, isServerName, isUserId } from "./identifiers.js";
+import {
+  findLevel,
+  getEntry,
+  isUserLevel,
+  listChangedEntries,
+  listEntries,
+  mayChangeTarget,
+  PROPERTY_DEFAULTS,
+  SECTIONS,
+} from "./level-entries.js";
 
 export const RANKED_VERSION = "org.dunmore.weft.1";
+export const REGISTER_VERSION = "org.dunmore.weft.2";
 
 /** @typedef {import("./content.js").Content} Content */
 /** @typedef {(type: string, stateKey: string) => Content | undefined} StateLookup */
@@ -16,12 +27,8 @@ export const RANKED_VERSION = "org.dunmore.weft.1";
  * @property {boolean} followsRootOnly Whether the original state before the event holds only the root.
  */
 
-const LEVEL_PROPERTIES = ["users_default", "events_default", "state_default", "ban", "redact", "kick", "invite"];
-
-/** @param {Content | undefined} levels @param {string} name @returns {number | undefined} */
-export function getEntry(levels, name) {
-  return levels !== undefined && Object.hasOwn(levels, name) ? levels[name] : undefined;
-}
+const LEVEL_PROPERTIES = Object.keys(PROPERTY_DEFAULTS);
+const MAX_ENTRY_COUNT = 8192;
 
 /** @param {unknown} value */
 function isLevelMap(value) {
@@ -41,7 +48,9 @@ function listAlteredEntries(before, after, names = Object.keys({ ...before, ...a
 
 /** Rules 1.2 to 1.4. @param {Content} content */
 export function authorizeRoot({ room_version: version = "12", additional_creators: creators = [] }) {
-  return ["12", RANKED_VERSION].includes(version) && Array.isArray(creators) && creators.every(isUserId);
+  return (
+    ["12", RANKED_VERSION, REGISTER_VERSION].includes(version) && Array.isArray(creators) && creators.every(isUserId)
+  );
 }
 
 /** The rules for the events after an accepted root. */
@@ -53,6 +62,7 @@ export class AuthorizationRules {
   constructor(rootSender, rootContent) {
     this.rootSender = rootSender;
     this.isRanked = rootContent.room_version === RANKED_VERSION;
+    this.hasRegisters = rootContent.room_version === REGISTER_VERSION;
     this.isFederated = rootContent["m.federate"] !== false;
     /** @type {Set<string>} */
     this.creators = new Set([rootSender, ...(rootContent.additional_creators ?? [])]);
@@ -78,6 +88,7 @@ export class AuthorizationRules {
     if (senderLevel < (getEntry(levels?.events, type) ?? defaultLevel)) return false; // 8
     if (stateKey?.startsWith("@") && stateKey !== sender) return false; // 9
     if (type !== POWER_LEVELS || stateKey !== "") return true;
+    if (this.hasRegisters) return this.#authorizeDelta(event, senderLevel, levels ?? {});
     const results = this.#powerLevelsResults.get(event.content) ?? new Map();
     if (!results.has(levels)) {
       results.set(levels, this.#authorizePowerLevels(event, senderLevel, levels)); // 10
@@ -161,5 +172,25 @@ export class AuthorizationRules {
         ({ name, oldValue, newValue }) => (name === sender || oldValue < senderLevel) && newValue <= senderLevel, // 10.7, 10.8
       )
     );
+  }
+
+  /** Rule 10 of docs/registers.md. @param {Candidate} event @param {number} senderLevel @param {Content} levels */
+  #authorizeDelta({ sender, content }, senderLevel, levels) {
+    if (SECTIONS.some((section) => content[section] !== undefined && !isObject(content[section]))) return false;
+    if (listEntries(content).some(({ level }) => level !== null && !Number.isSafeInteger(level))) return false;
+    if (Object.keys(content.users ?? {}).some((userId) => !isUserId(userId) || this.creators.has(userId))) return false;
+    let addedCount = 0;
+    for (const entry of listChangedEntries(content, levels)) {
+      const { section, name } = entry;
+      const storedLevel = findLevel(levels, section, name);
+      const defaultLevel = section ? -Infinity : PROPERTY_DEFAULTS[name];
+      const oldLevel = section === "users" ? this.getUserLevel(levels, name) : (storedLevel ?? defaultLevel);
+      const mayReplace = isUserLevel(entry)
+        ? mayChangeTarget(entry, sender, senderLevel, oldLevel)
+        : senderLevel >= oldLevel;
+      if (!mayReplace || senderLevel < entry.effectiveLevel) return false;
+      addedCount += Number(storedLevel === undefined) - Number(entry.level === null);
+    }
+    return addedCount <= 0 || listEntries(levels).length + addedCount <= MAX_ENTRY_COUNT;
   }
 }

@@ -47,7 +47,9 @@ function checkSummary({ report }, replica, { room, server, summary }) {
       .sort()
       .map((id) => formatId(id)),
     events_digest: computeDigest(replica.tips),
-    state_digest: computeDigest(replica.stateEvents),
+    state_digest: computeDigest([
+      ...new Set([...replica.stateEvents, ...replica.entryWinners.map(({ event }) => event)]),
+    ]),
   };
   const mismatch = Object.entries(expected).find(([field, value]) => !isDeepStrictEqual(summary?.[field], value));
   if (!mismatch) return;

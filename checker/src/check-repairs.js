@@ -355,7 +355,7 @@ function checkRevocation({ run, report, finalReplicas, possibleModeration }, roo
 /** @param {import("./check-run.js").Context} context */
 export function checkRepairs(context) {
   const { run, report, rooms, possibleModeration } = context;
-  for (const room of rooms) {
+  for (const room of rooms.filter(({ stateGraph }) => !stateGraph.registers)) {
     const events = room.stateGraph.table.events.slice(1);
     const judgedOrigins = run.findJudgedOrigins(room.index);
     /** @type {Map<number, StateEvent[]>} */

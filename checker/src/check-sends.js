@@ -52,7 +52,14 @@ function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAft
 
 /** Whether some state of the room could have refused the message. @param {Room} room @param {Send} send */
 function isRefusalPossible(room, { sender, type }) {
-  const { table, rules } = room.stateGraph;
+  const { table, rules, registers } = room.stateGraph;
+  if (registers && !rules?.creators.has(sender)) {
+    // A merge can combine a level with a threshold of another side.
+    const listLevels = (/** @type {string} */ section, /** @type {string} */ name) =>
+      registers.table.getRegister(section, name).writes.flatMap(({ entry }) => entry?.level ?? []);
+    const minLevel = Math.min(0, ...listLevels("", "users_default"), ...listLevels("users", sender));
+    if (minLevel < Math.max(0, ...listLevels("", "events_default"), ...listLevels("events", type))) return true;
+  }
   let hasJoined = false;
   for (const event of table.events.slice(1)) {
     const { stateKey, content } = event;
@@ -60,7 +67,7 @@ function isRefusalPossible(room, { sender, type }) {
       if (content.membership !== "join") return true;
       hasJoined = true;
     }
-    if (event.type !== POWER_LEVELS || !rules) continue;
+    if (event.type !== POWER_LEVELS || !rules || registers) continue;
     if (rules.getUserLevel(content, sender) < (content.events?.[type] ?? content.events_default ?? 0)) return true;
   }
   return !hasJoined;

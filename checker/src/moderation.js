@@ -4,6 +4,7 @@ import { appendToList } from "./collections.js";
 import { computeErasureNoticeId } from "./decode-renderings.js";
 import { MEMBER, POWER_LEVELS, REDACTION, SEAL } from "./event-types.js";
 import { getServerName, parseEventId } from "./identifiers.js";
+import { checkRedaction } from "./register-check.js";
 import { findRepairedId } from "./repair-marker.js";
 import { hasRedactionEventLevel, hasRedactLevel, listPromotionChain, Revocations } from "./revocations.js";
 import { includesEvent } from "./state-graph.js";
@@ -76,8 +77,8 @@ export class PossibleModeration {
     const { room, sender, frontierAfter } = redaction;
     const target = room.eventsById.get(parseEventId(getContent(redaction).redacts));
     if (target?.room !== room || !target.isAccepted || target.sender === "") return;
-    const levelsEvent = room.stateGraph.getStateEvent(frontierAfter, POWER_LEVELS, "");
-    if (!haveSameServer(redaction, target) && !hasRedactLevel(room, levelsEvent, sender)) return;
+    if (!haveSameServer(redaction, target) && !hasRedactLevel(room, room.stateGraph.getLevels(frontierAfter), sender))
+      return;
     this.redactions.set(redaction, target);
     this.#addRemoval(target, redaction);
   }
@@ -107,6 +108,18 @@ class RedactionRule {
 
   /** @param {RoomEvent} redaction @param {RoomEvent} target */
   isSatisfied(redaction, target) {
+    const { stateGraph } = redaction.room;
+    if (stateGraph.registers) {
+      const snapshot = stateGraph.registers.getFinalSnapshot(this.replica.frontier);
+      /** @type {import("./register-check.js").Subject} */
+      const subject = {
+        sender: redaction.sender,
+        stateBefore: stateGraph.getState(redaction.frontierAfter),
+        follows: (event) => includesEvent(redaction.frontierAfter, event),
+        precedesOrEquals: (event) => this.possible.revocations.isInPast(redaction, event),
+      };
+      return checkRedaction(snapshot, subject, !haveSameServer(redaction, target));
+    }
     return (
       !this.possible.revocations
         .listForRedaction(redaction)
@@ -173,11 +186,11 @@ class RedactionRule {
   #keptPower(redaction) {
     const { room, sender } = redaction;
     const lacksRedaction = (/** @type {StateEvent} */ event) => !this.possible.revocations.isInPast(redaction, event);
-    const levelsEvent = this.#getLineage(POWER_LEVELS, "").find(lacksRedaction);
+    const levels = this.#getLineage(POWER_LEVELS, "").find(lacksRedaction)?.content;
     return (
       (this.#getLineage(MEMBER, sender).find(lacksRedaction)?.content.membership === "join" ||
         this.#hasSupersededRepair(redaction, MEMBER)) &&
-      ((hasRedactLevel(room, levelsEvent, sender) && hasRedactionEventLevel(room, levelsEvent, sender)) ||
+      ((hasRedactLevel(room, levels, sender) && hasRedactionEventLevel(room, levels, sender)) ||
         this.#hasSupersededRepair(redaction, POWER_LEVELS))
     );
   }

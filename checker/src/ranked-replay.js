@@ -1,5 +1,5 @@
 // The ranked replay of docs/resolution.md, written from that text alone.
-import { getEntry } from "./authorization.js";
+import { getEntry } from "./level-entries.js";
 import { appendToList } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";

@@ -29,6 +29,8 @@ export class Replica {
     const { stateGraph } = room;
     this.frontier = stateGraph.getFrontierBefore(stateGraph.mergeFrontiers(this.tips.map((tip) => tip.frontierAfter)));
     this.stateEvents = stateGraph.table.listEvents(stateGraph.getState(this.frontier));
+    /** In the register version: the winner of each entry of the levels. */
+    this.entryWinners = stateGraph.registers?.listEntryWinners(stateGraph.getState(this.frontier)) ?? [];
     /** @type {CurrentModeration} */
     this.moderation = new CurrentModeration(this, possibleModeration);
   }

@@ -1,6 +1,6 @@
 // The restrictions of the ranked replay in docs/resolution.md: what an event needs, and what power levels change.
 import { isDeepStrictEqual } from "node:util";
-import { getEntry } from "./authorization.js";
+import { getEntry } from "./level-entries.js";
 import { appendToList } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName } from "./identifiers.js";

@@ -11,21 +11,21 @@ import { includesEvent } from "./state-graph.js";
 /** @typedef {import("./state.js").StateEvent} StateEvent */
 /** @typedef {import("./persistent-array.js").PersistentArray} PersistentArray */
 
-/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
-function getUserLevel(room, levelsEvent, userId) {
-  return room.stateGraph.rules?.getUserLevel(levelsEvent?.content, userId) ?? 0;
+/** @typedef {import("./content.js").Content | undefined} Levels */
+
+/** @param {Room} room @param {Levels} levels @param {string} userId */
+function getUserLevel(room, levels, userId) {
+  return room.stateGraph.rules?.getUserLevel(levels, userId) ?? 0;
 }
 
-/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
-export function hasRedactLevel(room, levelsEvent, userId) {
-  return getUserLevel(room, levelsEvent, userId) >= (levelsEvent?.content.redact ?? 50);
+/** @param {Room} room @param {Levels} levels @param {string} userId */
+export function hasRedactLevel(room, levels, userId) {
+  return getUserLevel(room, levels, userId) >= (levels?.redact ?? 50);
 }
 
-/** @param {Room} room @param {StateEvent | undefined} levelsEvent @param {string} userId */
-export function hasRedactionEventLevel(room, levelsEvent, userId) {
-  const content = levelsEvent?.content;
-  const requiredLevel = content?.events?.["m.room.redaction"] ?? content?.events_default ?? 0;
-  return getUserLevel(room, levelsEvent, userId) >= requiredLevel;
+/** @param {Room} room @param {Levels} levels @param {string} userId */
+export function hasRedactionEventLevel(room, levels, userId) {
+  return getUserLevel(room, levels, userId) >= (levels?.events?.["m.room.redaction"] ?? levels?.events_default ?? 0);
 }
 
 /**
@@ -37,7 +37,10 @@ export function listPromotionChain(room, levelsEvent, userId, level) {
   const promotions = [];
   for (let event = levelsEvent; event; event = event.replaced) {
     const promotedUser = promotions.at(-1)?.sender ?? userId;
-    if (getUserLevel(room, event, promotedUser) >= level && getUserLevel(room, event.replaced, promotedUser) < level) {
+    if (
+      getUserLevel(room, event.content, promotedUser) >= level &&
+      getUserLevel(room, event.replaced?.content, promotedUser) < level
+    ) {
       promotions.push(event);
     }
   }
@@ -121,7 +124,7 @@ export class Revocations {
   #listRedactionRevocations({ room, sender }) {
     return this.#listRevocations(sender, (levels) =>
       [hasRedactLevel, hasRedactionEventLevel].some(
-        (hasLevel) => hasLevel(room, levels.replaced, sender) && !hasLevel(room, levels, sender),
+        (hasLevel) => hasLevel(room, levels.before, sender) && !hasLevel(room, levels.after, sender),
       ),
     );
   }
@@ -132,7 +135,7 @@ export class Revocations {
     const { frontierAfter } = /** @type {RoomEvent} */ (this.room.eventsById.get(stateEvent.id));
     const revocations = this.#listRevocations(
       sender,
-      (levels) => getUserLevel(this.room, levels, sender) < getUserLevel(this.room, levels.replaced, sender),
+      (levels) => getUserLevel(this.room, levels.after, sender) < getUserLevel(this.room, levels.before, sender),
     );
     return revocations.filter(
       (event) =>
@@ -143,8 +146,11 @@ export class Revocations {
     );
   }
 
-  /** @param {string} userId @param {(levels: StateEvent) => boolean} isDemotion */
+  /** @param {string} userId @param {(levels: {before: Levels, after: Levels}) => boolean} isDemotion */
   #listRevocations(userId, isDemotion) {
-    return [...(this.#removalsByUser.get(userId) ?? []), ...this.#levelsEvents.filter(isDemotion)];
+    return [
+      ...(this.#removalsByUser.get(userId) ?? []),
+      ...this.#levelsEvents.filter((event) => isDemotion(this.room.stateGraph.getLevelsAround(event))),
+    ];
   }
 }

@@ -2,8 +2,10 @@
 import { AuthorizationRules, authorizeRoot } from "./authorization.js";
 import { CausalReplay } from "./causal-replay.js";
 import { parseValidContent } from "./content.js";
+import { POWER_LEVELS } from "./event-types.js";
 import { addBits, hasBit, uniteBits } from "./persistent-array.js";
 import { RankedReplay } from "./ranked-replay.js";
+import { RegisterResolver } from "./register-resolution.js";
 import { findDisputedKeys } from "./replay-region.js";
 import { Restrictions } from "./restrictions.js";
 import { EMPTY_STATE, StateEventTable } from "./state.js";
@@ -37,6 +39,8 @@ export class StateGraph {
   table = new StateEventTable();
   /** Undefined until a root is accepted. @type {AuthorizationRules | undefined} */
   rules;
+  /** Defined in a room of the register version. @type {RegisterResolver | undefined} */
+  registers;
   resolutionCount = 0;
   #frontierCount = 0;
   /** @type {Restrictions | undefined} */
@@ -102,7 +106,10 @@ export class StateGraph {
   /** @param {Frontier} frontier */
   getState(frontier) {
     const rules = /** @type {AuthorizationRules} */ (this.rules);
-    if (frontier.state === undefined && rules.isRanked) {
+    if (frontier.state === undefined && this.registers) {
+      frontier.state = this.registers.resolveFrontier(frontier);
+      this.resolutionCount++;
+    } else if (frontier.state === undefined && rules.isRanked) {
       this.#restrictions ??= new Restrictions(rules);
       frontier.state = new RankedReplay(this.table, this.#restrictions, frontier.events).resolveState();
       this.resolutionCount++;
@@ -125,7 +132,7 @@ export class StateGraph {
   getStateEvent(frontier, type, stateKey) {
     const keyIndex = this.table.getKeyIndex(type, stateKey);
     if (keyIndex === 0) return undefined;
-    if (frontier.state === undefined && !requiresFullReplay(frontier)) {
+    if (frontier.state === undefined && !this.registers && !requiresFullReplay(frontier)) {
       const inputs = frontier.events.map((event) => event.stateAfter);
       const first = this.table.getEvent(inputs[0], keyIndex);
       if (
@@ -137,6 +144,27 @@ export class StateGraph {
       }
     }
     return this.table.getEvent(this.getState(frontier), keyIndex);
+  }
+
+  /** The power levels of the state at `frontier`. @param {Frontier} frontier */
+  getLevels(frontier) {
+    return (
+      this.registers?.getLevels(this.getState(frontier)) ?? this.getStateEvent(frontier, POWER_LEVELS, "")?.content
+    );
+  }
+
+  /** The power levels of the states before and after a power levels event. @param {StateEvent} event */
+  getLevelsAround(event) {
+    return {
+      before: this.registers?.getLevels(event.stateBefore) ?? event.replaced?.content,
+      after: this.registers?.getLevels(event.stateAfter) ?? event.content,
+    };
+  }
+
+  /** @param {Frontier} frontier @returns {import("./authorization.js").StateLookup} */
+  #createLookup(frontier) {
+    return (type, stateKey) =>
+      type === POWER_LEVELS ? this.getLevels(frontier) : this.getStateEvent(frontier, type, stateKey)?.content;
   }
 
   /**
@@ -152,7 +180,8 @@ export class StateGraph {
     if (this.rules === undefined) {
       if (!authorizeRoot(content)) return null;
       this.rules = new AuthorizationRules(sender, content);
-    } else if (!this.rules.authorizeEvent(candidate, (type, key) => this.getStateEvent(frontier, type, key)?.content)) {
+      if (this.rules.hasRegisters) this.registers = new RegisterResolver(this.rules);
+    } else if (!this.rules.authorizeEvent(candidate, this.#createLookup(frontier))) {
       return null;
     }
     if (stateKey === null) return frontier;
@@ -160,7 +189,11 @@ export class StateGraph {
     const ordinals = frontier.events.map((ancestor) => ancestor.ordinal);
     event.ancestors = addBits(frontier.ancestors, ordinals);
     event.parents = frontier.events;
-    event.isLegacy = format === 1 && frontier.isLegacy && !this.rules.isRanked;
+    event.isLegacy = format === 1 && frontier.isLegacy && !this.rules.isRanked && !this.registers;
+    event.depth = 1 + Math.max(0, ...frontier.events.map((parent) => parent.depth));
+    event.stateAfter =
+      this.registers?.applyEvent(event, event.stateBefore) ??
+      this.table.updateState(event.stateBefore, new Map([[event.keyIndex, event.ordinal]]));
     return this.#internFrontier([event], event.ancestors, event.isLegacy);
   }
 }

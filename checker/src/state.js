@@ -10,6 +10,9 @@ import { getValue, hasBit, setValues, visitDifferences } from "./persistent-arra
  * @property {PersistentArray} referenceCounts For each ordinal: 1 if the state holds the event, plus the number of
  *   events of the state's auth chain that have it as an auth event. Non-zero exactly for the auth chain.
  * @property {PersistentArray} [canceled] The ordinals of the events that the ranked replay has canceled.
+ * @property {PersistentArray} [entryWinners] In the register version: the winner of each entry of the levels.
+ * @property {PersistentArray} [winners] The winner of each other register.
+ * @property {import("./register-resolution.js").Resolution} [resolution] That of the last merge, which all later events follow.
  */
 
 /** @type {State} */
@@ -28,6 +31,9 @@ export class StateEvent {
   ancestors;
   /** The frontier before this event. @type {StateEvent[]} */
   parents = [];
+  /** The number of state events on the longest path from the root to this one. */
+  depth = 1;
+  stateBefore = EMPTY_STATE;
   /** Whether this event and all its ancestors have format 1. */
   isLegacy = false;
 
@@ -143,7 +149,7 @@ export class StateEventTable {
     if ([MEMBER, POWER_LEVELS, JOIN_RULES, SEAL].includes(type)) {
       for (const authEvent of authEvents) authEvent.authChildren.push(event);
     }
-    event.stateAfter = this.updateState(stateBefore, new Map([[keyIndex, event.ordinal]]));
+    event.stateBefore = stateBefore;
     return event;
   }
 

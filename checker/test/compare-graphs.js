@@ -1,8 +1,16 @@
 // Reads random graphs with the server's results on standard input, one in each line, and exits with 1 if the checker differs.
 import { createInterface } from "node:readline";
 import { parseEventId } from "../src/identifiers.js";
+import { listEntries } from "../src/level-entries.js";
 import { listBits } from "../src/persistent-array.js";
 import { StateGraph } from "../src/state-graph.js";
+
+function formatLevels(levels) {
+  return listEntries(levels)
+    .map(({ section, name, level }) => `${section}/${name}=${level}`)
+    .sort()
+    .join();
+}
 
 /** Returns a description of the first difference, or undefined. */
 function findDifference(events) {
@@ -20,7 +28,9 @@ function findDifference(events) {
     frontiersAfter.push(frontierAfter ?? frontier);
     positionsByOrdinal[graph.table.events.length - 1] ??= position;
     for (const [name, actual, expected] of [
-      ["canceled_before", formatOrdinals(listBits(state.canceled)), formatPositions(event.canceled_before)],
+      graph.registers
+        ? ["levels_before", formatLevels(graph.registers.getLevels(state)), formatLevels(event.levels_before)]
+        : ["canceled_before", formatOrdinals(listBits(state.canceled)), formatPositions(event.canceled_before)],
       [
         "state_before",
         formatOrdinals(graph.table.listEvents(state).map(({ ordinal }) => ordinal)),

@@ -90,7 +90,10 @@ public final class HistoryOrder {
 
     /** Returns the highest timestamp of the indexed events. A new event with a higher one is the last in the order. */
     public long getMaxTimestamp() {
-        return summariesById.stream().mapToLong(summary -> summary.maxKey.timestamp()).max().orElseThrow();
+        return summariesById.stream()
+                .mapToLong(summary -> summary.maxKey.timestamp())
+                .max()
+                .orElseThrow();
     }
 
     /** Indexes a few milliseconds' worth of events, and returns whether the index now holds the whole log. */

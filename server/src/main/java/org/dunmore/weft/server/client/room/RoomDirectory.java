@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.client.search.SearchTerms;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +12,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.search.SearchTerms;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;

@@ -1,7 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
-import java.util.regex.Pattern;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -47,7 +47,9 @@ public final class SearchTerms {
     }
 
     private static List<String> selectWords(Stream<String> parts) {
-        return parts.filter(word -> !TextFolding.foldText(word).isEmpty()).distinct().toList();
+        return parts.filter(word -> !TextFolding.foldText(word).isEmpty())
+                .distinct()
+                .toList();
     }
 
     /** Returns the hashes of the n-grams that every matching text has. */

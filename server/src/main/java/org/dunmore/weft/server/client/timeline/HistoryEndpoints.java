@@ -58,7 +58,8 @@ final class HistoryEndpoints {
     }
 
     /** Calls {@code renderer} once the room's relations are indexed. */
-    CompletableFuture<Response> renderWithRelations(Request request, RoomReader firstReader, Function<RoomReader, Response> renderer) {
+    CompletableFuture<Response> renderWithRelations(
+            Request request, RoomReader firstReader, Function<RoomReader, Response> renderer) {
         HistoryOrder order = firstReader.view().getOrder();
         boolean isIndexed = order.getBacklog() <= MAX_INLINE_BACKLOG && order.indexSlice();
         // Aggregations need the index, but a heal of plain messages must not delay the response.
@@ -154,7 +155,9 @@ final class HistoryEndpoints {
             output.writeString("end", scan.getCursor().formatToken(reader));
         }
         if (reader.access().isJoined()) {
-            output.writeNumber("org.dunmore.weft.max_timestamp", Math.max(0, reader.view().getOrder().getMaxTimestamp()));
+            output.writeNumber(
+                    "org.dunmore.weft.max_timestamp",
+                    Math.max(0, reader.view().getOrder().getMaxTimestamp()));
         }
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
         if (filter.lazyLoadMembers() && reader.access().canReadRoom()) {

@@ -1,9 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import org.dunmore.weft.server.http.Response;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -13,6 +12,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -102,7 +102,8 @@ public final class TimelineApi {
     /** Like {@link #openAccess}, but waits until events can be rendered with their aggregations. */
     public CompletableFuture<Response> renderEvents(Request request, Function<TimelineAccess, Response> renderer) {
         return new HistoryEndpoints(services)
-                .renderWithRelations(request, services.openReader(request), reader -> renderer.apply(new TimelineAccess(reader)));
+                .renderWithRelations(
+                        request, services.openReader(request), reader -> renderer.apply(new TimelineAccess(reader)));
     }
 
     public RoomView getView(Room room) {

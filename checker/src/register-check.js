@@ -1,0 +1,237 @@
+// "Reading" and "The check" of docs/registers.md, and its rule for redactions.
+import { CREATE, JOIN_RULES, POWER_LEVELS, REDACTION, THIRD_PARTY_INVITE } from "./event-types.js";
+import { getServerName } from "./identifiers.js";
+import { mayChangeTarget, PROPERTY_DEFAULTS } from "./level-entries.js";
+import { isRemoval } from "./register-operations.js";
+
+/** @typedef {import("./register-operations.js").Operation} Operation */
+/** @typedef {import("./register-operations.js").Register} Register */
+/** @typedef {"undecided" | "valid" | "canceled" | "overridden"} Status */
+/**
+ * One moment of a resolution.
+ * @typedef {object} Snapshot
+ * @property {import("./register-operations.js").OperationTable} table
+ * @property {Set<string>} creators
+ * @property {(operation: Operation) => Status} getStatus An operation outside the resolution is undecided.
+ * @property {Map<Operation, boolean>} standingResults Caches whether undecided operations stand.
+ */
+/**
+ * The event that reads.
+ * @typedef {object} Subject
+ * @property {string} sender
+ * @property {import("./state.js").State} stateBefore
+ * @property {(other: import("./state.js").StateEvent) => boolean} follows
+ * @property {(other: import("./state.js").StateEvent) => boolean} precedesOrEquals
+ */
+
+/** What one event reads at one moment. */
+class Reader {
+  /** @param {Snapshot} snapshot @param {Subject} subject */
+  constructor(snapshot, subject) {
+    this.snapshot = snapshot;
+    this.table = snapshot.table;
+    this.subject = subject;
+  }
+
+  /** @param {Register} register @param {(write: Operation) => boolean} isBase */
+  findBase(register, isBase) {
+    let write = this.table.findWinner(this.subject.stateBefore, register);
+    while (write && !isBase(write)) write = this.table.findWinner(write.stateBefore, register);
+    return write;
+  }
+
+  /** @param {Register} register @param {Operation | undefined} base */
+  listRivals(register, base) {
+    return register.writes.filter((write) => {
+      const isRival = this.subject.follows(write.event)
+        ? !base || (write.index > base.index && write.event.hasAncestor(base.event))
+        : !this.subject.precedesOrEquals(write.event);
+      return isRival && this.snapshot.getStatus(write) === "valid";
+    });
+  }
+
+  /**
+   * @param {string} section @param {string} name
+   * @param {{isSender?: boolean, includesUndecided?: boolean, defaultName?: string}} options
+   * @returns {number[]}
+   */
+  readEntry(section, name, options = {}) {
+    const { getStatus } = this.snapshot;
+    const register = this.table.getRegister(section, name);
+    const skippedStatuses = options.isSender ? ["canceled"] : ["canceled", "overridden"];
+    const base = this.findBase(register, (write) => !skippedStatuses.includes(getStatus(write)));
+    const writes = this.listRivals(register, base).filter(
+      ({ event }) => options.isSender || section !== "users" || event.sender !== name,
+    );
+    if (base && (options.includesUndecided || getStatus(base) !== "undecided")) writes.push(base);
+    const levels = [...new Set(writes.map((write) => write.entry?.level ?? null))];
+    const integers = levels.filter((level) => level !== null);
+    if (base && integers.length === levels.length) return integers;
+    if (section === "") return [...integers, PROPERTY_DEFAULTS[name]];
+    const defaultName = section === "users" ? "users_default" : options.defaultName;
+    return defaultName ? [...integers, ...this.readEntry("", defaultName, options)] : integers;
+  }
+
+  getSenderLevel(includesUndecided = false) {
+    const { sender } = this.subject;
+    if (this.snapshot.creators.has(sender)) return Infinity;
+    return Math.min(...this.readEntry("users", sender, { isSender: true, includesUndecided }));
+  }
+
+  /** @param {string} name */
+  getProperty(name) {
+    return Math.max(...this.readEntry("", name));
+  }
+
+  /** @param {string} type */
+  getRequiredLevel(type, defaultName = "state_default") {
+    return Math.max(...this.readEntry("events", type, { defaultName }));
+  }
+
+  /** @param {string} userId */
+  getTargetLevel(userId) {
+    return this.snapshot.creators.has(userId) ? Infinity : Math.max(...this.readEntry("users", userId));
+  }
+
+  /** @param {string} stateKey Of a seal. */
+  getSealTargetLevel(stateKey) {
+    const target = stateKey.slice(stateKey.indexOf(":") + 1);
+    if (stateKey.startsWith("user:")) return this.getTargetLevel(target);
+    const userIds = [...this.snapshot.creators, ...this.table.listRegisters(["users"]).map(({ name }) => name)];
+    const levels = userIds
+      .filter((userId) => getServerName(userId) === target)
+      .map((userId) => this.getTargetLevel(userId));
+    return Math.max(this.getProperty("users_default"), ...levels);
+  }
+
+  /**
+   * @param {Register} register @param {(write: Operation) => boolean} isPermissive
+   * @param {(write: Operation) => boolean} isExcluding @param {boolean} admitsWithoutBase
+   */
+  isAdmitted(register, isPermissive, isExcluding, admitsWithoutBase) {
+    const { snapshot } = this;
+    const base = this.findBase(
+      register,
+      (write) => snapshot.getStatus(write) === "valid" || (isPermissive(write) && isStanding(snapshot, write)),
+    );
+    return (base ? isPermissive(base) : admitsWithoutBase) && !this.listRivals(register, base).some(isExcluding);
+  }
+
+  /** @param {string} userId */
+  isUnbanned(userId) {
+    return this.isAdmitted(
+      this.table.getRegister("ban", userId),
+      ({ kind }) => kind !== "ban",
+      ({ kind }) => kind === "ban",
+      true,
+    );
+  }
+
+  isInvited() {
+    return this.isAdmitted(
+      this.table.getRegister("invitation", this.subject.sender),
+      ({ kind }) => kind === "invite",
+      isRemoval,
+      false,
+    );
+  }
+
+  /** @param {number} minValue */
+  hasJoinRule(minValue) {
+    const register = this.table.getKeyRegister(JOIN_RULES, "");
+    const isPermissive = (/** @type {Operation} */ write) => (write.values.get(register) ?? 0) >= minValue;
+    return this.isAdmitted(register, isPermissive, (write) => !isPermissive(write), minValue === 1);
+  }
+
+  /** @param {Operation | undefined} base */
+  listPresenceRivals(base) {
+    return this.listRivals(this.table.getRegister("presence", this.subject.sender), base);
+  }
+}
+
+/** @param {Snapshot} snapshot @param {Operation} operation */
+export function createReader(snapshot, { event, stateBefore }) {
+  return new Reader(snapshot, {
+    sender: event.sender,
+    stateBefore,
+    follows: (other) => other.depth < event.depth && event.hasAncestor(other),
+    precedesOrEquals: (other) => other === event || (other.depth > event.depth && other.hasAncestor(event)),
+  });
+}
+
+/** @param {Snapshot} snapshot @param {Operation} operation @returns {boolean} */
+function isStanding(snapshot, operation) {
+  const status = snapshot.getStatus(operation);
+  if (status !== "undecided") return status === "valid";
+  const result =
+    snapshot.standingResults.get(operation) ?? checkOperation(snapshot, operation, operation.initialLevel) === "valid";
+  snapshot.standingResults.set(operation, result);
+  return result;
+}
+
+/** Returns the status that the check gives. @param {Snapshot} snapshot @param {Operation} operation @param {number} queueLevel @returns {Status} */
+export function checkOperation(snapshot, operation, queueLevel) {
+  const { event, senderJoin, entry } = operation;
+  const reader = createReader(snapshot, operation);
+  if (senderJoin && (!isStanding(snapshot, senderJoin) || reader.listPresenceRivals(senderJoin).some(isRemoval))) {
+    return "canceled";
+  }
+  const level = Math.min(queueLevel, reader.getSenderLevel());
+  if (!entry) return meetsRequirements(reader, operation, level) ? "valid" : "canceled";
+  if (level < Math.max(reader.getRequiredLevel(POWER_LEVELS), entry.effectiveLevel)) return "canceled";
+  const oldLevel = Math.max(...reader.readEntry(entry.section, entry.name));
+  if (operation.kind === "threshold") return level >= oldLevel ? "valid" : "canceled";
+  if (entry.level === null && entry.section === "users" && level < reader.getProperty("users_default"))
+    return "canceled";
+  return mayChangeTarget(entry, event.sender, level, oldLevel) ? "valid" : "overridden";
+}
+
+/** @param {Reader} reader @param {Operation} operation Neither a level nor a threshold. @param {number} level */
+function meetsRequirements(reader, { kind, event }, level) {
+  const { type, stateKey } = event;
+  switch (kind) {
+    case "profile":
+      return true;
+    case "join":
+      return (
+        event.followsRootOnly ||
+        (reader.isUnbanned(stateKey) &&
+          (reader.hasJoinRule(3) || (reader.hasJoinRule(1) && reader.isInvited())) &&
+          !reader.listPresenceRivals(undefined).some((write) => isRemoval(write) && !event.hasAncestor(write.event)))
+      );
+    case "knock":
+      return reader.isUnbanned(stateKey) && reader.hasJoinRule(2);
+    case "invite":
+      return level >= reader.getProperty("invite") && reader.isUnbanned(stateKey);
+    case "kick":
+    case "ban":
+      return level >= reader.getProperty(kind) && reader.getTargetLevel(stateKey) < level;
+    case "unban":
+      return (
+        level >= Math.max(reader.getProperty("ban"), reader.getProperty("kick")) &&
+        reader.getTargetLevel(stateKey) < level
+      );
+    case "seal":
+      return level >= reader.getProperty("ban") && reader.getSealTargetLevel(stateKey) < level;
+    default:
+      return (
+        type === CREATE ||
+        level >= (type === THIRD_PARTY_INVITE ? reader.getProperty("invite") : reader.getRequiredLevel(type))
+      );
+  }
+}
+
+/** @param {Snapshot} snapshot A finished resolution. @param {Subject} redaction @param {boolean} needsRedactLevel */
+export function checkRedaction(snapshot, redaction, needsRedactLevel) {
+  const reader = new Reader(snapshot, redaction);
+  const join = reader.findBase(snapshot.table.getRegister("presence", redaction.sender), () => true);
+  const initialReader = new Reader({ ...snapshot, getStatus: () => "undecided" }, redaction);
+  const level = Math.min(initialReader.getSenderLevel(true), reader.getSenderLevel());
+  return (
+    join !== undefined &&
+    snapshot.getStatus(join) === "valid" &&
+    reader.listPresenceRivals(join).every(({ kind }) => kind === "join") &&
+    level >= reader.getRequiredLevel(REDACTION, "events_default") &&
+    (!needsRedactLevel || level >= reader.getProperty("redact"))
+  );
+}
