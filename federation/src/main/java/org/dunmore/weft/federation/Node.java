@@ -196,7 +196,7 @@ public final class Node implements Protocol, RoomGateway {
 
     /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
     public Eraser startEraser(Function<Room, RoomView> views, Duration quarantine) {
-        eraser = new Eraser(context, this, outbox, views, quarantine, peers::isStorageAvailable);
+        eraser = new Eraser(context, this, outbox, pulls, views, quarantine, peers::isStorageAvailable);
         return eraser;
     }
 

@@ -69,6 +69,7 @@ public enum Table {
     /** Only data format 6 has rows. */
     REDACTION_SOURCES(0x49),
     WITHDRAWN_INVITES(0x4A),
+    /** Only data format 6 has rows. */
     UNRECOVERED_PROOFS(0x4B),
     /** Only data format 6 has rows. */
     INCOMPLETE_TRANSFERS(0x4C),
@@ -85,6 +86,7 @@ public enum Table {
     // Erasure: 0xB8-0xBF
     RUNNING_TIME(0xB8),
     ERASURE_REQUEST_TIMERS(0xB9),
+    PROOF_CURSORS(0xBA),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

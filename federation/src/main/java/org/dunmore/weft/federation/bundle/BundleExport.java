@@ -36,16 +36,12 @@ public final class BundleExport {
     private final ArrayDeque<RoomReplica> unexaminedRooms;
     private final SequencedMap<RoomId, OfflinePackExport> rooms = new LinkedHashMap<>();
 
-    /** The rooms that the recipient has left, if it has ever reported a loss. It may not read their later erasure events. */
-    private final ArrayDeque<RoomId> proofRoomIds = new ArrayDeque<>();
-
     /** The rooms in which the recipient may need notices. */
     private final ArrayDeque<Room> noticeRooms = new ArrayDeque<>();
 
     private final ArrayDeque<Supplier<List<Message.Pull>>> pullParts;
 
     private final int inviteCount;
-    private final boolean recipientHadLoss;
     private int proofCursor;
     private @Nullable OfflinePackExport currentRoom;
     private boolean headerWritten;
@@ -67,7 +63,6 @@ public final class BundleExport {
             records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_REQUEST, ownLossId));
         }
         Long recipientLossId = bundles.recoveryRequests.findLossId(serverName);
-        recipientHadLoss = recipientLossId != null;
         if (recipientLossId != null) {
             records.add(BundleRecord.fromLossId(BundleRecord.RECOVERY_RESPONSE, recipientLossId));
         }
@@ -133,8 +128,6 @@ public final class BundleExport {
                         MessageCodec.encode(new Message.Heads(next.getKey(), currentRoom.getRepeatedHeads()))));
             }
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
-        } else if (!proofRoomIds.isEmpty()) {
-            addProofPage();
         } else if (!noticeRooms.isEmpty()) {
             addNotices();
         } else if (!pullParts.isEmpty()) {
@@ -148,17 +141,6 @@ public final class BundleExport {
                     .forEach(request -> records.add(BundleRecord.fromMessage(request)));
             records.addAll(bundles.erasureReceipts.listRecords(serverName));
             records.add(new BundleRecord(BundleRecord.END, new byte[0]));
-        }
-    }
-
-    private void addProofPage() {
-        Message.ProofList page = bundles.eraser.get().readProofPage(proofRoomIds.element(), serverName, proofCursor);
-        if (!page.proofs().isEmpty()) {
-            records.add(BundleRecord.fromMessage(page));
-        }
-        proofCursor = page.nextCursor();
-        if (proofCursor == 0) {
-            proofRoomIds.remove();
         }
     }
 
@@ -178,9 +160,6 @@ public final class BundleExport {
     private void examineRoom(RoomReplica replica) {
         if (!replica.isMember(serverName)) {
             noticeRooms.add(replica.getRoom());
-        }
-        if (recipientHadLoss && !replica.isMember(serverName)) {
-            proofRoomIds.add(replica.getRoom().getId());
         }
         OfflinePackExport export = wholeHistory
                 ? OfflinePackExport.openExport(replica, serverName, List.of(), new int[0])

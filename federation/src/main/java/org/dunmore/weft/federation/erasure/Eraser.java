@@ -12,10 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
@@ -25,6 +25,8 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.pull.PullTarget;
+import org.dunmore.weft.federation.pull.Pulls;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ErasureReceipt;
@@ -55,7 +57,6 @@ public final class Eraser {
     private final NodeContext context;
     private final RoomGateway gateway;
     private final Function<Room, RoomView> views;
-    private final BooleanSupplier storageAvailable;
     private final long quarantineMillis;
     private final TopLevelServers topLevelServers = new TopLevelServers();
     private final BackgroundJobs jobs;
@@ -63,8 +64,8 @@ public final class Eraser {
     private final ProofPublisher republisher;
     private final ProofRequests requests;
     private final ProofSigner signer;
-    private final ProofRecovery proofRecovery;
-    private final ProofNotices notices;
+    private final ReceivedProofs receivedProofs;
+    private final LegacyNotices notices;
 
     /** The queued events of {@link #republisher} whose proof only this server has, and which therefore skip its delay. */
     private final Set<EventId> requestedIds = new HashSet<>();
@@ -73,13 +74,13 @@ public final class Eraser {
             NodeContext context,
             RoomGateway gateway,
             Outbox outbox,
+            Pulls pulls,
             Function<Room, RoomView> views,
             Duration quarantine,
             BooleanSupplier storageAvailable) {
         this.context = context;
         this.gateway = gateway;
         this.views = views;
-        this.storageAvailable = storageAvailable;
         quarantineMillis = quarantine.toMillis();
         StoredTimers timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
@@ -100,16 +101,18 @@ public final class Eraser {
                 timers,
                 this::permitsRepublication,
                 new RepublicationPolicy());
-        notices = new ProofNotices(context, outbox, jobs, views, topLevelServers);
-        notices.startSending();
         signer = new ProofSigner(context, gateway, outbox, topLevelServers, republisher, timers, quarantineMillis);
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
         new OperatorErasures(context.rooms(), jobs, this::eraseForOperator).startErasing();
-        proofRecovery = new ProofRecovery(context, gateway.getRecovery(), outbox, topLevelServers, republisher);
-        proofRecovery.startRecovery();
+        receivedProofs = new ReceivedProofs(context, republisher, storageAvailable);
+        ProofIndex index = new ProofIndex(context);
+        ProofAnnouncer announcer = new ProofAnnouncer(context, pulls, jobs, index, views, topLevelServers);
+        notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);
+        new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices).startPulling();
+        announcer.startAnnouncing();
         queueEarlierRedactions();
         jobs.addJob(this::deleteObsoleteRows);
     }
@@ -150,58 +153,38 @@ public final class Eraser {
 
     /** Erases the target of the proof in {@code notice}, answers once that is durable, and returns the cost. */
     public long handleNotice(Connection connection, ErasureReceipt notice) {
-        Room room = context.rooms().findRoom(notice.roomId());
-        int position = room == null ? -1 : room.findPosition(notice.eventId());
-        if (!applyNotice(notice)) {
-            return NOTICE_COST;
+        if (applyNotice(notice)) {
+            Room room = context.rooms().findRoom(notice.roomId());
+            // A missing target can still arrive with this server's removal, from a member that lacks the proof.
+            boolean isSettled = room == null
+                    || room.findPosition(notice.eventId()) >= 0
+                    || !(room.getServers().isJoined(context.getServerName()) || gateway.hasPendingEvents(room.getId()));
+            context.scheduler()
+                    .runAfterSync(() -> connection.sendMessage(
+                            new ErasureReceipt(notice.roomId(), notice.eventId(), isSettled, null)));
         }
-        // A missing target can still arrive with this server's removal, from a member that lacks the proof.
-        boolean isSettled = room == null
-                || position >= 0
-                || !(room.getServers().isJoined(context.getServerName()) || gateway.hasPendingEvents(room.getId()));
-        context.scheduler()
-                .runAfterSync(() ->
-                        connection.sendMessage(new ErasureReceipt(notice.roomId(), notice.eventId(), isSettled, null)));
         return NOTICE_COST;
     }
 
-    /** Erases the target of {@code notice} if it is stored and the proof is valid. Returns false if a full disk prevents that. */
     private boolean applyNotice(ErasureReceipt notice) {
-        Room room = context.rooms().findRoom(notice.roomId());
-        int position = room == null ? -1 : room.findPosition(notice.eventId());
-        if (room != null && position >= 0 && room.getEvent(position).getErasureProof() == null) {
-            if (!storageAvailable.getAsBoolean()) {
-                return false;
-            }
-            if (proofRecovery.applyProof(room, notice.eventId(), requireNonNull(notice.proof()))) {
-                notices.recordReceived(room, position);
-            }
-        }
-        return true;
+        return receivedProofs.applyProofs(
+                notice.roomId(), List.of(new ProofEntry(notice.eventId(), requireNonNull(notice.proof()))));
     }
 
     /** Passes {@code consumer} some notices for {@code serverName}. Returns the next {@code cursor}, or 0 at the end. */
     public int readNotices(Room room, String serverName, int cursor, Consumer<ErasureReceipt> consumer) {
-        return notices.readNotices(room, serverName, cursor, consumer);
+        return notices.readNotices(new PullTarget(room.getId(), serverName), cursor, consumer);
     }
 
-    /** Answers {@code request}, and returns the cost. Its sender has lost data, which may include the effect of notices. */
+    /** Answers {@code request} of an earlier release, and returns the cost. */
     public long handleListRequest(Connection connection, ProofListRequest request) {
-        Room room = context.rooms().findRoom(request.roomId());
-        if (room != null && request.cursor() == 0) {
-            notices.repeatNotices(room, connection.getPeer().getName());
-        }
-        return proofRecovery.handleRequest(connection, request);
+        connection.sendMessage(notices.answerListRequest(connection.getPeer().getName(), request));
+        return ProofIndex.PAGE_COST;
     }
 
-    /** Returns the stored proofs of the events of {@code originName} from the position {@code cursor} on. */
-    public ProofList readProofPage(RoomId roomId, String originName, int cursor) {
-        return proofRecovery.readPage(roomId, originName, cursor);
-    }
-
-    /** Erases the stored targets of {@code page}, up to its first invalid proof. */
+    /** Erases the stored targets of {@code page}, from a bundle of an earlier release. */
     public void applyProofPage(ProofList page) {
-        proofRecovery.applyPage(page);
+        receivedProofs.applyProofs(page.roomId(), page.proofs());
     }
 
     /** Returns the requests that {@code originName} has not answered. After a start, all are known once {@link #isIdle}. */
@@ -237,7 +220,7 @@ public final class Eraser {
     /** Deletes some rows that only data format 6 uses, and returns whether there were any. */
     private boolean deleteObsoleteRows() {
         List<byte[]> keys = new ArrayList<>();
-        for (Table table : List.of(Table.REDACTION_SOURCES, Table.INCOMPLETE_TRANSFERS)) {
+        for (Table table : List.of(Table.REDACTION_SOURCES, Table.INCOMPLETE_TRANSFERS, Table.UNRECOVERED_PROOFS)) {
             context.store()
                     .scanPrefix(table.createKey(), (key, _) -> keys.add(key) && keys.size() < MAX_DELETIONS_PER_SLICE);
         }
@@ -303,7 +286,7 @@ public final class Eraser {
     private final class RepublicationPolicy implements ProofPublisher.Policy {
         @Override
         public ProofPublisher.Request evaluateEntry(Room room, StoredEvent erased) {
-            if (notices.postponesPublication(room, erased.getPosition())) {
+            if (receivedProofs.postponesPublication(room, erased.getPosition())) {
                 return ProofPublisher.Request.createSuspended(erased);
             }
             int delayMillis = REPUBLICATION_DELAY_MILLIS / 2
@@ -313,7 +296,7 @@ public final class Eraser {
 
         @Override
         public void onEntryRemoved(Room room, int position) {
-            notices.removeReceived(room, position);
+            receivedProofs.removeMark(room, position);
         }
     }
 

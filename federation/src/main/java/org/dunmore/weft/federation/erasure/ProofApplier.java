@@ -79,9 +79,7 @@ final class ProofApplier {
         StoredEvent target = room.getEvent(position);
         boolean proven = target.getErasureProof() != null;
         if ((!proven || republisher.isQueued(room, position))
-                && target.isErasable()
-                && target.hasVerifiableRemnant()
-                && proof.isValidFor(targetId, room.getOrigin(target).getCertificate(), context.trustRoot())
+                && ReceivedProofs.isValidProof(context, room, target, proof)
                 && views.apply(room).isInPast(target, erasurePosition)) {
             if (proven) {
                 republisher.removeEntry(room, position);

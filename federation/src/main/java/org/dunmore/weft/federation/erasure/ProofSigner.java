@@ -114,6 +114,10 @@ final class ProofSigner {
                 context.identity(), room.getOrigin(target).getCertificate().key(), target.getId());
         room.eraseContent(target.getPosition(), proof);
         republisher.addEntry(room, target.getPosition());
+        if (!room.getServers().isJoined(context.getServerName())) {
+            // A restore repeats this erasure, although this server may not read the erasure event.
+            context.rooms().getErasureCodes().recordErasure(room.getId(), room.getEvent(target.getPosition()));
+        }
         context.store().delete(createTimerKey(room, target.getId()));
         return proof;
     }

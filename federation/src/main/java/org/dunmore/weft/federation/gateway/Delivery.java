@@ -1,10 +1,8 @@
 package org.dunmore.weft.federation.gateway;
 
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message;
-import org.jspecify.annotations.Nullable;
 
 /** A message about one event, which the {@link Outbox} repeats to one server until an answer completes it. */
 public abstract class Delivery {
@@ -20,8 +18,8 @@ public abstract class Delivery {
         DECLINE(32, 2000, 300_000),
         PULL(32, 2000, 300_000),
         ERASURE_REQUEST(32, 2000, 300_000),
-        PROOF_LIST_REQUEST(32, 2000, 300_000, Message.ProofListRequest.FEATURE),
-        ERASURE_NOTICE(32, 2000, 300_000, Protocol.PROOF_NOTICES_FEATURE);
+        PROOF_LIST_REQUEST(32, 2000, 300_000),
+        ERASURE_NOTICE(32, 2000, 300_000);
 
         /** The limit on deliveries that were sent and are not complete. */
         final int windowSize;
@@ -29,15 +27,7 @@ public abstract class Delivery {
         final long minRetryMillis;
         final long maxRetryMillis;
 
-        /** A recipient without this feature answers only after its upgrade. Null if every release answers. */
-        final @Nullable String feature;
-
         Kind(int windowSize, long minRetryMillis, long maxRetryMillis) {
-            this(windowSize, minRetryMillis, maxRetryMillis, null);
-        }
-
-        Kind(int windowSize, long minRetryMillis, long maxRetryMillis, @Nullable String feature) {
-            this.feature = feature;
             this.windowSize = windowSize;
             this.minRetryMillis = minRetryMillis;
             this.maxRetryMillis = maxRetryMillis;
@@ -62,22 +52,11 @@ public abstract class Delivery {
     final Kind kind;
     final String serverName;
     protected final EventId eventId;
-    private @Nullable Connection lastCheckedConnection;
 
     protected Delivery(Kind kind, String serverName, EventId eventId) {
         this.kind = kind;
         this.serverName = serverName;
         this.eventId = eventId;
-    }
-
-    /**
-     * Returns whether the peer lacks {@code feature}. The first call for a connection returns false, because the peer's
-     * features may not have arrived, and it ignores a message that it does not know.
-     */
-    protected final boolean isUnsupported(Connection connection, String feature) {
-        boolean repeated = connection.equals(lastCheckedConnection);
-        lastCheckedConnection = connection;
-        return repeated && !connection.hasFeature(feature);
     }
 
     protected abstract void sendMessage(Connection connection);

@@ -35,9 +35,6 @@ public final class Outbox {
     private static final long DEMAND_INTERVAL_MILLIS = 1000;
     private static final long HELLO_POLL_MILLIS = 20;
 
-    /** How long after a connection the deliveries that await the recipient's upgrade request the next one. */
-    private static final long UPGRADE_CHECK_INTERVAL_MILLIS = 3_600_000;
-
     // A recipient throttles a peer above about 240 requests a second, after a burst of 9,500.
     private static final int MESSAGES_PER_SECOND = 100;
     private static final int BURST_MESSAGE_COUNT = 2000;
@@ -117,12 +114,9 @@ public final class Outbox {
         final SequencedSet<Delivery> waiting = new LinkedHashSet<>();
         int sentCount;
 
-        /** Before this time the deliveries use an open connection, but neither request one nor keep it open. */
-        long upgradeCheckMillis = Scheduler.DISTANT_PAST;
-
         /** A delivery that is confirmed at once does not keep an idle connection open. */
-        boolean needsConnection(Peer peer, long now) {
-            return now >= upgradeCheckMillis && (sentCount > 0 || (!peer.isConnected() && !waiting.isEmpty()));
+        boolean needsConnection(Peer peer) {
+            return sentCount > 0 || (!peer.isConnected() && !waiting.isEmpty());
         }
     }
 
@@ -196,7 +190,7 @@ public final class Outbox {
                 peers.requestDirectory();
                 return;
             }
-            if (windows.values().stream().anyMatch(window -> window.needsConnection(peer, scheduler.getNow()))) {
+            if (windows.values().stream().anyMatch(window -> window.needsConnection(peer))) {
                 requestConnection(peer);
             }
             if (!Objects.equals(connection, peer.getConnection())) {
@@ -204,17 +198,9 @@ public final class Outbox {
                 requeueTransmissions();
             }
             if (connection != null) {
-                scheduleUpgradeChecks(connection);
                 windows.forEach(this::fillWindow);
             }
             alarm.wakeAfter(DEMAND_INTERVAL_MILLIS);
-        }
-
-        private void scheduleUpgradeChecks(Connection current) {
-            windows.forEach((kind, window) ->
-                    window.upgradeCheckMillis = kind.feature != null && current.lacksFeature(kind.feature)
-                            ? scheduler.getNow() + UPGRADE_CHECK_INTERVAL_MILLIS
-                            : Scheduler.DISTANT_PAST);
         }
 
         private void requestConnection(Peer peer) {

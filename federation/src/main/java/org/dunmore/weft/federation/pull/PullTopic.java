@@ -4,12 +4,26 @@ import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.federation.wire.Message.PullStep;
 import org.jspecify.annotations.Nullable;
 
 /** State that {@link Pulls} transfers. A method that reads a payload may throw {@code MalformedDataException}. */
 public interface PullTopic {
     /** Returns the sources to ask after a start, daily and in bundles. */
     Collection<PullTarget> listTargets();
+
+    /** Returns the requests for a bundle to {@code serverName}. Those of other servers are ignored. */
+    default Collection<PullTarget> listBundleTargets(String serverName) {
+        return listTargets();
+    }
+
+    /** Returns the cost of handling a message, beyond that of any message of its size. */
+    default long estimateCost(PullStep step, int payloadBytes) {
+        return 0;
+    }
+
+    /** Called in place of sending a notice or request to a server that lacks the feature of pulls. */
+    default void handleEarlierRelease(PullTarget target, PullStep step) {}
 
     /** Returns null if this server has nothing to ask of {@code source}. */
     byte @Nullable [] createRequest(PullTarget source);

@@ -86,14 +86,16 @@ public final class Pulls {
             }
             case NOTICE_RECEIPT, ANSWER, RETRY -> outbox.handleAnswer(connection, message);
         }
-        return BASE_COST + (long) message.payload().length / BYTES_PER_COST_UNIT;
+        return BASE_COST
+                + (long) message.payload().length / BYTES_PER_COST_UNIT
+                + topic.estimateCost(message.step(), message.payload().length);
     }
 
     /** Returns the notices and requests for a bundle to {@code serverName}, and the answers to its last bundle. Each supplier is one slice of work. */
     public List<Supplier<List<Pull>>> listBundleParts(String serverName) {
         Set<Key> keys = new LinkedHashSet<>(deliveries.keySet());
-        topics.forEach((subject, topic) ->
-                topic.listTargets().forEach(target -> keys.add(new Key(subject, target, PullStep.REQUEST))));
+        topics.forEach((subject, topic) -> topic.listBundleTargets(serverName)
+                .forEach(target -> keys.add(new Key(subject, target, PullStep.REQUEST))));
         List<Supplier<List<Pull>>> parts = new ArrayList<>();
         keys.stream()
                 .filter(key -> key.target.serverName().equals(serverName))
@@ -206,6 +208,9 @@ public final class Pulls {
             if (message == null) {
                 deliveries.remove(key);
                 outbox.cancelDelivery(this);
+                if (connection.lacksFeature(Pull.FEATURE)) {
+                    getTopic(key.subject).handleEarlierRelease(key.target, key.step);
+                }
             } else {
                 connection.sendMessage(message);
             }

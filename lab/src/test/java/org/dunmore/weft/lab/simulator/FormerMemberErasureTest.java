@@ -12,7 +12,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Erasures reach a server that has rejoined, declined or missed events, and need no unchanged top level. */
 class FormerMemberErasureTest {
@@ -71,7 +70,6 @@ class FormerMemberErasureTest {
     }
 
     @Test
-    @ExpectedToFail("no event shows the members that a server has fetched the room")
     void serverThatFetchesTheRoomWithoutAJoinGetsANotice() {
         setMembership(DEPARTED, DEPARTED, "leave");
         EventId target = sendMessage(CREATOR);

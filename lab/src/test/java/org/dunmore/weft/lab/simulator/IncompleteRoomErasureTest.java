@@ -190,7 +190,9 @@ class IncompleteRoomErasureTest {
     }
 
     @Test
-    @ExpectedToFail("a server of the earlier release cannot list proofs")
+    @ExpectedToFail(
+            value = "no other server can list proofs or store this server's log",
+            withExceptions = AssertionError.class)
     void departedOriginErasesAgainAfterRecoveryFromEarlierRelease() {
         restoreDepartedOrigin();
         emulateEarlierRelease(CREATOR);

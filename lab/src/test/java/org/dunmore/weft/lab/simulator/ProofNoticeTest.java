@@ -6,14 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.ErasureEvents;
+import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that has left a room erases the texts that it holds, and learns of no others. */
 class ProofNoticeTest {
@@ -130,15 +131,7 @@ class ProofNoticeTest {
 
     @Test
     void noticesNameNoEventThatFollowsTheRemoval() {
-        List<EventId> noticedIds = new ArrayList<>();
-        fixture.restartServer(
-                CREATOR,
-                server -> Fixture.rewriteMessages(server, message -> {
-                    if (message instanceof Message.ErasureReceipt notice) {
-                        noticedIds.add(notice.eventId());
-                    }
-                    return message;
-                }));
+        List<EventId> noticedIds = recordCreatorsProofs();
         EventId target = sendTarget();
         fixture.awaitEvent(AUTHOR, fixture.setMembership(CREATOR, DEPARTED, "ban"));
 
@@ -161,15 +154,191 @@ class ProofNoticeTest {
                     index,
                     server -> Fixture.rewriteMessages(
                             server,
-                            message -> message instanceof Message.ErasureReceipt
-                                    ? new Message.ErasureReceipt(fixture.roomId(), target, false, forgery)
-                                    : message));
+                            message -> readPulledProofs(message).isEmpty()
+                                    ? message
+                                    : createAnswer(List.of(new ProofEntry(target, forgery)))));
         }
 
         redactEvent(target);
         simulation.runFor(SETTLE_MILLIS);
 
         assertThat(isErased(target)).isFalse();
+    }
+
+    @Test
+    void pullAfterARestartRepeatsNoProof() {
+        List<EventId> pulledIds = recordCreatorsProofs();
+        List<EventId> targets = Stream.generate(this::sendTarget).limit(70).toList();
+        leaveRoom();
+        targets.forEach(this::redactEvent);
+        simulation.runFor(SETTLE_MILLIS);
+
+        fixture.restartServer(DEPARTED, _ -> {});
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(pulledIds).containsExactlyElementsOf(targets);
+    }
+
+    @Test
+    void dailyPullRepairsALostNotice() {
+        EventId target = sendTarget();
+        leaveRoom();
+        dropPullNotices(CREATOR);
+        dropPullNotices(AUTHOR);
+        redactEvent(target);
+        simulation.runFor(SETTLE_MILLIS);
+        assertThat(isErased(target)).isFalse();
+        fixture.getServer(CREATOR).kill();
+
+        simulation.runFor(24 * 3_600_000);
+
+        assertThat(isErased(target)).isTrue();
+    }
+
+    /** After its rollback, the source's new erasure event has a position below the cursor. */
+    @Test
+    void rollbackOfTheSourceInvalidatesTheCursor() {
+        List<EventId> targets = List.of(sendTarget(), sendTarget());
+        leaveRoom();
+        fixture.getServer(CREATOR).kill();
+        SimulatedServer.Snapshot snapshot = fixture.getServer(AUTHOR).takeSnapshot();
+        fixture.sendMessages(AUTHOR, 10);
+        redactEvent(targets.getFirst());
+        simulation.runFor(SETTLE_MILLIS);
+        fixture.splitNetwork(DEPARTED);
+        fixture.restartServer(AUTHOR, server -> server.restoreDisk(snapshot));
+        redactEvent(targets.getLast());
+        simulation.runFor(5000);
+        fixture.sendMessages(AUTHOR, 20);
+
+        healNetwork();
+
+        assertThat(targets).allMatch(this::isErased);
+    }
+
+    /** The second bundle answers a cursor that the restore has rolled back. */
+    @Test
+    void serverThatNeverJoinedPullsByBundlesAlsoAfterARestore() {
+        simulation = new Simulation(1, 3);
+        fixture = Fixture.createFixture(simulation, 2);
+        List<EventId> targets = List.of(fixture.sendMessage(AUTHOR), fixture.sendMessage(AUTHOR));
+        fixture.awaitEvent(CREATOR, targets.getLast());
+        simulation.awaitResult(fixture.getServer(DEPARTED)
+                .getNode()
+                .prepareJoin(
+                        fixture.roomId(),
+                        fixture.getUser(DEPARTED).id(),
+                        List.of(fixture.getServer(CREATOR).getName())));
+        simulation.runFor(SETTLE_MILLIS);
+        fixture.splitNetwork(DEPARTED);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
+        redactEvent(targets.getFirst());
+        exchangeBundlesTwice();
+        redactEvent(targets.getLast());
+        simulation.runFor(5000);
+        List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, CREATOR, DEPARTED, false);
+        fixture.restartServer(DEPARTED, server -> server.restoreDisk(snapshot));
+        BundleTransport.importBundle(fixture, DEPARTED, lateBundle);
+        assertThat(targets).filteredOn(this::isErased).containsExactly(targets.getLast());
+
+        exchangeBundlesTwice();
+
+        assertThat(targets).allMatch(this::isErased);
+    }
+
+    @Test
+    void sourceWithEndlessPagesGetsABoundedNumberOfRequests() {
+        int[] answerCount = {0};
+        fixture.restartServer(
+                CREATOR,
+                server -> Fixture.rewriteMessages(server, message -> {
+                    if (!isProofAnswer(message)) {
+                        return message;
+                    }
+                    answerCount[0]++;
+                    return createAnswer(List.of());
+                }));
+
+        leaveRoom();
+
+        assertThat(answerCount[0]).isBetween(2, 2100);
+    }
+
+    @Test
+    void departedServerWithoutPullsGetsNotices() {
+        List<EventId> targets = Stream.generate(this::sendTarget).limit(70).toList();
+        removePullFeature(DEPARTED);
+        leaveRoom();
+
+        targets.forEach(this::redactEvent);
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(targets).allMatch(this::isErased);
+    }
+
+    private void removePullFeature(int index) {
+        fixture.restartServer(
+                index,
+                server -> Fixture.rewriteMessages(server, message -> switch (message) {
+                    case Message.Hello hello ->
+                        new Message.Hello(
+                                hello.features().stream()
+                                        .filter(name -> !name.equals(Message.Pull.FEATURE))
+                                        .toList(),
+                                hello.siteName());
+                    case Message.Pull _ -> new Message.Pong(false);
+                    default -> message;
+                }));
+    }
+
+    private void dropPullNotices(int index) {
+        fixture.restartServer(
+                index,
+                server -> Fixture.rewriteMessages(
+                        server,
+                        message -> message instanceof Message.Pull pull && pull.step() == Message.PullStep.NOTICE
+                                ? new Message.Pong(false)
+                                : message));
+    }
+
+    private void exchangeBundlesTwice() {
+        for (int round = 0; round < 2; round++) {
+            simulation.runFor(5000);
+            BundleTransport.exchangeBundles(fixture, DEPARTED, CREATOR);
+        }
+    }
+
+    private List<EventId> recordCreatorsProofs() {
+        List<EventId> noticedIds = new ArrayList<>();
+        fixture.restartServer(
+                CREATOR,
+                server -> Fixture.rewriteMessages(server, message -> {
+                    readPulledProofs(message).forEach(entry -> noticedIds.add(entry.targetId()));
+                    return message;
+                }));
+        return noticedIds;
+    }
+
+    /** Returns an answer that announces a further page. */
+    private Message createAnswer(List<ProofEntry> proofs) {
+        ByteWriter payload = ErasureEvents.writeProofList(proofs, new ByteWriter().writeLong(0));
+        return new Message.Pull(
+                fixture.roomId(),
+                Message.PullSubject.PROOFS,
+                Message.PullStep.ANSWER,
+                payload.writeVarint(1).writeLong(0).writeBoolean(true).toByteArray());
+    }
+
+    private static boolean isProofAnswer(Message message) {
+        return message instanceof Message.Pull pull
+                && pull.subject() == Message.PullSubject.PROOFS
+                && pull.step() == Message.PullStep.ANSWER;
+    }
+
+    private static List<ProofEntry> readPulledProofs(Message message) {
+        return message instanceof Message.Pull pull && isProofAnswer(pull)
+                ? ErasureEvents.readProofList(new ByteReader(pull.payload(), Long.BYTES, pull.payload().length))
+                : List.of();
     }
 
     @Test
@@ -201,7 +370,6 @@ class ProofNoticeTest {
     }
 
     @Test
-    @ExpectedToFail("a rollback of the volume that loses no own event leaves no sign of a loss")
     void departedServerOnAVolumeSnapshotErasesAgain() {
         assertErasureAfterRollback(snapshot -> fixture.restartServer(DEPARTED, server -> server.restoreDisk(snapshot)));
     }
@@ -286,9 +454,9 @@ class ProofNoticeTest {
         assertThat(isConnectedAfterNotice(true)).isFalse();
     }
 
-    /** The dials detect the upgrade. A metered server makes no others in this time. */
+    /** That server pulls after its upgrade. A metered server makes no other dials in this time. */
     @Test
-    void noticeForAnEarlierReleaseCausesOneDialAnHour() {
+    void noticeForAnEarlierReleaseCausesNoFurtherDials() {
         eraseInLargeFederation(true);
         fixture.restartServer(AUTHOR, server -> server.setMetered(true));
         simulation.runFor(1_200_000);
@@ -296,7 +464,7 @@ class ProofNoticeTest {
 
         simulation.runFor(7_200_000);
 
-        assertThat(countHandshakesWithDeparted() - initialCount).isEqualTo(2);
+        assertThat(countHandshakesWithDeparted() - initialCount).isZero();
     }
 
     private long countHandshakesWithDeparted() {
@@ -346,10 +514,7 @@ class ProofNoticeTest {
     }
 
     private void redactEvent(EventId target) {
-        SimulatedUser author = fixture.getUser(AUTHOR);
-        simulation.awaitResult(author.sendEvents(
-                fixture.roomId(),
-                List.of(author.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + target + "\"}"))));
+        fixture.redactEvent(AUTHOR, target);
     }
 
     private void healNetwork() {
@@ -358,7 +523,6 @@ class ProofNoticeTest {
     }
 
     private boolean isErased(EventId target) {
-        Room room = fixture.getRoom(DEPARTED);
-        return room.getEvent(room.findPosition(target)).getErasure() != null;
+        return fixture.isErased(DEPARTED, target);
     }
 }

@@ -1,0 +1,96 @@
+package org.dunmore.weft.federation.erasure;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.ErasureEvents;
+import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.Room;
+
+/** Answers one pull of proofs, for the events that the requester's heads show it to hold. */
+final class ProofResponder {
+    private final ProofIndex index;
+    private final Room room;
+    private final String requesterName;
+    private final EventSet heldEvents;
+
+    /** The positions of the requester's heads, with -1 for each that this server lacks. */
+    private final int[] headPositions;
+
+    private ProofPullRequest request;
+    private boolean hasNextPage = true;
+
+    ProofResponder(ProofIndex index, Room room, String requesterName, ProofPullRequest request) {
+        this.index = index;
+        this.room = room;
+        this.requesterName = requesterName;
+        this.request = request;
+        headPositions =
+                request.headWords().stream().mapToInt(this::findHeadPosition).toArray();
+        heldEvents = new EventSet(room);
+        IntStream.of(headPositions)
+                .filter(position -> position >= 0)
+                .mapToObj(room::getEvent)
+                .forEach(heldEvents::add);
+    }
+
+    /** The answer for an unknown room, and for a requester that names none of its events. */
+    static byte[] createEmptyAnswer(ProofPullRequest request) {
+        return encodeAnswer(request, List.of(), ProofPullRequest.Cursor.START, false);
+    }
+
+    /** Returns the highest position of a head of the requester, or -1 if this server has none. */
+    int findLastHeadPosition() {
+        return IntStream.of(headPositions).max().orElse(-1);
+    }
+
+    boolean hasNextPage() {
+        return hasNextPage;
+    }
+
+    /** Returns the answer to the request, and on later calls to the request that follows the last answer. */
+    byte[] readAnswer() {
+        ProofPullRequest.Cursor cursor = request.cursor();
+        boolean isValid = cursor.position() <= room.getLength() && cursor.equals(createCursor(cursor.position()));
+        ProofIndex.Page page = index.readPage(
+                room,
+                isValid ? cursor.position() : 0,
+                requesterName,
+                new ProofIndex.Holdings(heldEvents::contains, heldEvents::contains));
+        hasNextPage = page.hasNextPage();
+        ProofPullRequest.Cursor nextCursor = createCursor(page.nextPosition());
+        byte[] answer = encodeAnswer(request, page.proofs(), nextCursor, hasNextPage);
+        request = new ProofPullRequest(request.headWords(), nextCursor);
+        return answer;
+    }
+
+    private static byte[] encodeAnswer(
+            ProofPullRequest request,
+            List<ProofEntry> proofs,
+            ProofPullRequest.Cursor nextCursor,
+            boolean hasNextPage) {
+        ByteWriter out = ErasureEvents.writeProofList(proofs, new ByteWriter().writeLong(request.computeHash()));
+        return nextCursor.write(out).writeBoolean(hasNextPage).toByteArray();
+    }
+
+    private int findHeadPosition(long headWord) {
+        int position = room.findPositionByPrefix(headWord >>> (Long.SIZE - EventId.PREFIX_BITS));
+        return position >= 0 && room.getEvent(position).getId().getLeadingWord() == headWord ? position : -1;
+    }
+
+    /** The cursor holds a hash in place of the event's ID, which the requester may not learn. */
+    private ProofPullRequest.Cursor createCursor(int position) {
+        if (position == 0) {
+            return ProofPullRequest.Cursor.START;
+        }
+        ByteWriter input =
+                new ByteWriter().writeBytes(room.getEvent(position - 1).getId().toBytes());
+        request.headWords().forEach(input::writeLong);
+        IntStream.of(headPositions).forEach(input::writeInt);
+        return new ProofPullRequest.Cursor(position, ByteReader.getLong(Sha256.hash(input.toByteArray()), 0));
+    }
+}
