@@ -26,7 +26,7 @@ public final class AuthRules {
     }
 
     public static @Nullable String findLevelViolation(
-            PowerLevels levels, StateKey sender, String type, boolean isState) {
+            Levels levels, StateKey sender, String type, boolean isState) {
         return levels.getUserLevel(sender) < levels.getRequiredLevel(type, isState)
                 ? "the sender's power level is below the level that the event type requires"
                 : null;
@@ -35,7 +35,7 @@ public final class AuthRules {
     /** Checks {@code change} against the parts of a state that its auth events select. */
     public static @Nullable String findStateViolation(
             StateChange change,
-            PowerLevels levels,
+            Levels levels,
             JoinRule joinRule,
             Membership senderMembership,
             Membership targetMembership) {
@@ -52,21 +52,21 @@ public final class AuthRules {
                 senderMembership == Membership.JOIN
                         ? findBanViolation(change, levels, levels.getUserLevel(change.sender()))
                         : NOT_JOINED;
-            case POWER_LEVELS, JOIN_RULES, OTHER ->
+            case POWER_LEVELS, LEVEL_DELTA, JOIN_RULES, OTHER ->
                 senderMembership == Membership.JOIN ? findSettingViolation(change, levels) : NOT_JOINED;
         };
     }
 
-    private static @Nullable String findSettingViolation(StateChange change, PowerLevels levels) {
+    private static @Nullable String findSettingViolation(StateChange change, Levels levels) {
         String violation =
                 findLevelViolation(levels, change.sender(), change.key().type(), true);
-        return violation == null && change.kind() == StateChange.Kind.POWER_LEVELS
-                ? levels.findChangeViolation(change.powerLevels(), change.sender())
+        return violation == null && change.kind() == StateChange.Kind.POWER_LEVELS && levels instanceof PowerLevels table
+                ? table.findChangeViolation(change.powerLevels(), change.sender())
                 : violation;
     }
 
     private static @Nullable String findMemberViolation(
-            StateChange change, PowerLevels levels, JoinRule joinRule, Membership sender, Membership target) {
+            StateChange change, Levels levels, JoinRule joinRule, Membership sender, Membership target) {
         boolean isOwnMembership = change.sender().index() == change.target().index();
         Membership requested = change.membership();
         if (requested == Membership.JOIN || requested == Membership.KNOCK) {
@@ -95,7 +95,7 @@ public final class AuthRules {
 
     /** Checks a ban, a seal or another user's leave by a joined sender who has {@code senderLevel}. */
     public static @Nullable String findTargetViolation(
-            StateChange change, PowerLevels levels, long senderLevel, Membership target) {
+            StateChange change, Levels levels, long senderLevel, Membership target) {
         return change.membership() == Membership.LEAVE
                 ? findKickViolation(change, levels, senderLevel, target)
                 : findBanViolation(change, levels, senderLevel);
@@ -117,7 +117,7 @@ public final class AuthRules {
         return isInvitedOrJoined(sender) ? "the sender is already invited or joined" : null;
     }
 
-    private static @Nullable String findInviteViolation(StateChange change, PowerLevels levels, Membership target) {
+    private static @Nullable String findInviteViolation(StateChange change, Levels levels, Membership target) {
         if (target == Membership.JOIN || target == Membership.BAN) {
             return "the target is already joined or is banned";
         }
@@ -127,7 +127,7 @@ public final class AuthRules {
     }
 
     private static @Nullable String findKickViolation(
-            StateChange change, PowerLevels levels, long senderLevel, Membership target) {
+            StateChange change, Levels levels, long senderLevel, Membership target) {
         if (target == Membership.BAN && senderLevel < levels.getBanLevel()) {
             return BELOW_BAN_LEVEL;
         }
@@ -137,7 +137,7 @@ public final class AuthRules {
         return senderLevel > levels.getUserLevel(change.target()) ? null : NOT_ABOVE_TARGET;
     }
 
-    private static @Nullable String findBanViolation(StateChange change, PowerLevels levels, long senderLevel) {
+    private static @Nullable String findBanViolation(StateChange change, Levels levels, long senderLevel) {
         if (senderLevel < levels.getBanLevel()) {
             return BELOW_BAN_LEVEL;
         }

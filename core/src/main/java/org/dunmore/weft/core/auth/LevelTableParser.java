@@ -22,7 +22,7 @@ final class LevelTableParser {
     static final int KICK_INDEX = 5;
     static final int INVITE_INDEX = 6;
 
-    private static final String[] PROPERTY_NAMES = {
+    static final String[] PROPERTY_NAMES = {
         "users_default", "events_default", "state_default", "ban", "redact", "kick", "invite"
     };
     private static final long MAX_LEVEL = (1L << 53) - 1;
@@ -56,16 +56,20 @@ final class LevelTableParser {
         Map<String, Long> notifications = parseLevels(content, "notifications");
         Map<String, Long> users = new HashMap<>();
         for (Map.Entry<String, JsonNode> entry : getEntries(content, "users")) {
-            requireRule(Identifiers.isUserId(entry.getKey()), "a name in users is not a valid user ID");
+            requireListableUser(entry.getKey(), isCreator);
             users.put(entry.getKey(), parseLevel(entry.getValue(), "users"));
-            if (isCreator.test(entry.getKey())) {
-                throw new MalformedDataException("users must not list the room creator " + entry.getKey());
-            }
         }
         return LevelTable.create(properties, events, notifications, users);
     }
 
-    private static Set<Map.Entry<String, JsonNode>> getEntries(ObjectNode content, String propertyName) {
+    static void requireListableUser(String name, Predicate<String> isCreator) {
+        requireRule(Identifiers.isUserId(name), "a name in users is not a valid user ID");
+        if (isCreator.test(name)) {
+            throw new MalformedDataException("users must not list the room creator " + name);
+        }
+    }
+
+    static Set<Map.Entry<String, JsonNode>> getEntries(ObjectNode content, String propertyName) {
         JsonNode value = content.path(propertyName);
         if (!value.isMissingNode() && !value.isObject()) {
             throw new MalformedDataException(propertyName + " is not an object");
@@ -81,7 +85,7 @@ final class LevelTableParser {
         return levels;
     }
 
-    private static long parseLevel(JsonNode value, String propertyName) {
+    static long parseLevel(JsonNode value, String propertyName) {
         if (!(value.isInt() || value.isLong()) || value.longValue() < -MAX_LEVEL || value.longValue() > MAX_LEVEL) {
             throw new MalformedDataException(
                     "a level in " + propertyName + " is not an integer from -(2^53 - 1) to 2^53 - 1");

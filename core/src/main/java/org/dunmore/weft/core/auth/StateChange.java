@@ -46,7 +46,9 @@ public record StateChange(
         UNFEDERATED_RANKED_CREATE,
         /** A create event of {@link RoomVersion#WEFT_2}. */
         REGISTER_CREATE,
-        UNFEDERATED_REGISTER_CREATE;
+        UNFEDERATED_REGISTER_CREATE,
+        /** A power levels event of {@link RoomVersion#WEFT_2}, whose content is a {@link LevelDelta}. */
+        LEVEL_DELTA;
 
         static Kind getCreateKind(RoomVersion version, boolean isFederated) {
             return switch (version) {
@@ -84,7 +86,7 @@ public record StateChange(
     /** Returns whether state resolution treats the event as a power event. */
     public boolean isPowerEvent() {
         return switch (kind) {
-            case POWER_LEVELS, JOIN_RULES, USER_SEAL, SERVER_SEAL -> true;
+            case POWER_LEVELS, LEVEL_DELTA, JOIN_RULES, USER_SEAL, SERVER_SEAL -> true;
             case MEMBER ->
                 (membership == Membership.LEAVE || membership == Membership.BAN) && sender.index() != target.index();
             default -> false;

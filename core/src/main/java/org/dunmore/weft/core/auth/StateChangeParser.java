@@ -49,7 +49,7 @@ public final class StateChangeParser {
     /**
      * Parses a state event other than the root.
      *
-     * @param levelsBefore the power levels of the state before the event
+     * @param levelsBefore the power levels of the state before the event; not read in {@link RoomVersion#WEFT_2}
      * @param followsCreate whether the state before the event holds only {@code create}
      */
     public StateChange parseChange(
@@ -88,8 +88,12 @@ public final class StateChangeParser {
                             && Identifiers.isServerName(stateKey.substring(StateChange.SERVER_SEAL_PREFIX.length())),
                     "a seal's state_key must be 'user:' and a user ID, or 'server:' and a server name");
         } else if (type.equals(EventTypes.POWER_LEVELS) && stateKey.isEmpty()) {
+            if (create.kind().findRoomVersion() == RoomVersion.WEFT_2) {
+                kind = Kind.LEVEL_DELTA;
+            } else {
             kind = Kind.POWER_LEVELS;
             levels = new PowerLevels(levelsBefore, LevelTableParser.parsePowerLevels(content, levelsBefore::isCreator));
+            }
         } else if (type.equals(EventTypes.JOIN_RULES) && stateKey.isEmpty()) {
             kind = Kind.JOIN_RULES;
             JsonNode rule = content.path("join_rule");

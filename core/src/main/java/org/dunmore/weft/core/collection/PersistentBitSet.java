@@ -76,6 +76,19 @@ public final class PersistentBitSet {
         return new PersistentBitSet(result);
     }
 
+    /** Returns the number of integers in only one of the sets, or some number above {@code maxCount} if there are more. */
+    public int countDifferences(PersistentBitSet other, int maxCount) {
+        int count = 0;
+        for (int index = Math.max(chunks.length, other.chunks.length) - 1; index >= 0 && count <= maxCount; index--) {
+            long[] chunk = getChunk(chunks, index);
+            long[] otherChunk = getChunk(other.chunks, index);
+            for (int word = 0; chunk != otherChunk && word < CHUNK_WORDS; word++) {
+                count += Long.bitCount(chunk[word] ^ otherChunk[word]);
+            }
+        }
+        return count;
+    }
+
     public DifferenceCollector collectDifferences() {
         return new DifferenceCollector(chunks);
     }

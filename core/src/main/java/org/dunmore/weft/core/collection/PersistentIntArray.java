@@ -40,6 +40,10 @@ public final class PersistentIntArray {
     }
 
     public int get(int index) {
+        return getElement(root, rootShift, index);
+    }
+
+    private static int getElement(Object[] root, int rootShift, int index) {
         if (index >>> rootShift >= WIDTH) {
             return ABSENT;
         }
@@ -113,6 +117,10 @@ public final class PersistentIntArray {
             originalRoot = original.root;
             root = originalRoot.clone();
             rootShift = original.rootShift;
+        }
+
+        public int get(int index) {
+            return getElement(root, rootShift, index);
         }
 
         public void set(int index, int element) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.state;
 
+import org.dunmore.weft.core.event.EventBody;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ interface FrontierStates {
     boolean isUnconflicted(int frontier, StateEvent event);
 
     /** Records the state after the new {@code event}. */
-    void addEvent(StateEvent event, RoomState stateBefore);
+    void addEvent(StateEvent event, EventBody body, RoomState stateBefore);
 
     void addLoadedEvent(StateEvent event);
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.state;
 
+import java.util.ArrayList;
+import org.dunmore.weft.core.register.Resolution;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable map from type and state key to state event. Related states share most of their memory. */
 public final class RoomState {
     public static final RoomState EMPTY = new RoomState(
-            null, new PersistentIntArray(), 0, PersistentBitSet.EMPTY, PersistentBitSet.EMPTY, EventMarks.EMPTY);
+            null, new PersistentIntArray(), 0, PersistentBitSet.EMPTY, PersistentBitSet.EMPTY, EventMarks.EMPTY, null);
 
     /** The indexes of this state's events. */
     final PersistentBitSet eventIndexes;
@@ -41,13 +43,17 @@ public final class RoomState {
 
     private final int size;
 
+    /** Null unless the room has {@code RoomVersion.WEFT_2}. */
+    final @Nullable Resolution resolution;
+
     private RoomState(
             @Nullable AuthGraph graph,
             PersistentIntArray eventsByKey,
             int size,
             PersistentBitSet eventIndexes,
             PersistentBitSet authChain,
-            EventMarks marks) {
+            EventMarks marks, @Nullable Resolution resolution) {
+        this.resolution = resolution;
         this.marks = marks;
         this.graph = graph;
         this.eventsByKey = eventsByKey;
@@ -71,11 +77,43 @@ public final class RoomState {
     }
 
     public PowerLevels getPowerLevels() {
+        if (resolution != null) {
+            return resolution.getLevels().toPowerLevels();
+        }
         StateEvent event = getByKeyIndex(StateKeyTable.POWER_LEVELS_INDEX);
         if (event == null) {
             event = getByKeyIndex(StateKeyTable.CREATE_INDEX);
         }
         return event == null ? PowerLevels.NONE : event.change.powerLevels();
+    }
+
+    /** Returns the winner of each entry of the power levels. The result is empty in versions without registers. */
+    public List<LevelEntry> listLevelEntries() {
+        List<LevelEntry> entries = new ArrayList<>();
+        if (resolution != null) {
+            resolution.getLevels().visitEntries((entry, winner) ->
+                    entries.add(new LevelEntry(entry.section(), entry.name(), entry.level(), requireNonNull(findEvent(winner)))));
+        }
+        return entries;
+    }
+
+    /** Returns whether {@link #listLevelEntries} is the same for {@code other}, a state of the same graph. */
+    public boolean hasSameLevels(RoomState other) {
+        return resolution == null || other.resolution == null
+                ? listLevelEntries().equals(other.listLevelEntries())
+                : resolution.getLevels().hasSameWinners(other.resolution.getLevels());
+    }
+
+    /** Returns whether resolution has canceled an operation of {@code event}. False in versions without registers. */
+    public boolean isCanceled(StateEvent event) {
+        return resolution != null && resolution.isCanceled(event.index);
+    }
+
+    /** Returns, in the order of the log, the events with an operation that is canceled here, but not in {@code older}. */
+    public List<StateEvent> listNewlyCanceled(RoomState older) {
+        return resolution == null || graph == null
+                ? List.of()
+                : new StateEventList(graph, resolution.listNewlyCanceled(older.resolution));
     }
 
     /** Returns the join rule: {@code invite} if there is none, {@code private} if it is unknown. */
@@ -125,10 +163,14 @@ public final class RoomState {
                 (_, oldIndex, newIndex) -> oldAndNew.accept(older.findEvent(oldIndex), findEvent(newIndex)));
     }
 
-    /** Returns the SHA-256 of the IDs of this state's events, concatenated in ascending order. */
+    /** Returns the SHA-256 of the IDs of this state's events and of its levels' winners, concatenated in ascending order. */
     public byte[] computeDigest() {
+        PersistentBitSet.Editor covered = eventIndexes.edit();
+        if (resolution != null) {
+            resolution.getLevels().visitEntries((_, winner) -> covered.add(winner));
+        }
         // A key is the first 32 bits of an ID and then the event's index, so that the sort holds no event or ID.
-        long[] sortKeys = eventIndexes
+        long[] sortKeys = covered.build()
                 .toList()
                 .intStream()
                 .mapToLong(index ->
@@ -199,10 +241,14 @@ public final class RoomState {
                 newSize,
                 indexes,
                 graph.isRanked() ? authChain : graph.updateAuthChain(authChain, indexes, added, removed),
-                marks);
+                marks, resolution);
     }
 
     RoomState replaceMarks(EventMarks newMarks) {
-        return new RoomState(graph, eventsByKey, size, eventIndexes, authChain, newMarks);
+        return new RoomState(graph, eventsByKey, size, eventIndexes, authChain, newMarks, resolution);
+    }
+
+    RoomState replaceResolution(Resolution newResolution) {
+        return new RoomState(graph, eventsByKey, size, eventIndexes, authChain, marks, newResolution);
     }
 }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.state;
 
+import org.dunmore.weft.core.event.EventBody;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -125,7 +126,7 @@ final class StateStore implements FrontierStates {
 
     /** Records the state after the new {@code event}, and the delta of the state before it. */
     @Override
-    public void addEvent(StateEvent event, RoomState stateBefore) {
+    public void addEvent(StateEvent event, EventBody body, RoomState stateBefore) {
         int frontier = event.frontierBefore;
         if (!isRebuildable(frontier)) {
             RoomState base = getStateAfter(table.getNewestElement(frontier));

@@ -1,5 +1,8 @@
 package org.dunmore.weft.core.view;
 
+import org.dunmore.weft.core.register.RightCheck;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.state.StateGraph;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +34,7 @@ final class Evasions {
     private int searchFrontier = -1;
     private long candidateCount;
 
-    /** Only the changes whose sender {@code moderatorFilter} accepts are found. */
+    /** Only the changes whose sender {@code moderatorFilter} accepts are found. It must depend only on the server name. */
     Evasions(Room room, ViewRegistry views, Predicate<String> moderatorFilter) {
         this.room = room;
         this.views = views;
@@ -56,6 +59,12 @@ final class Evasions {
                 && room.getStateGraph().ignoresEvent(event.getFrontierBefore(), cause)) {
             return cause;
         }
+        RightCheck check = views.getView(room).getRevocations().createRightCheck(event);
+        if (check != null) {
+            StateGraph graph = room.getStateGraph();
+            int index = check.findRevocation(event.getType(), event.isState(), other -> moderatorFilter.test(graph.getEvent(other).getSender()));
+            return index < 0 ? null : graph.getEvent(index);
+        }
         if (searchFrontier != room.getCurrentFrontier() || searches.size() == MAX_CACHED_SEARCHES) {
             searchFrontier = room.getCurrentFrontier();
             searches.clear();
@@ -75,6 +84,7 @@ final class Evasions {
         List<StateEvent> matches = new ArrayList<>(1);
         var _ = revocations.hasConcurrentRevocation(
                 event,
+                firstCandidate -> moderatorFilter.test(firstCandidate.getSender()),
                 candidate -> {
                     candidateCount++;
                     return moderatorFilter.test(candidate.getSender()) && isOverridden(candidate);
@@ -108,7 +118,7 @@ final class Evasions {
         if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        if (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)) {
+        if (room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2 || right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)) {
             return null;
         }
         StateEvent demotion = demotions.findDemotion(right);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.view;
 
+import org.dunmore.weft.core.register.RightCheck;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -130,10 +131,15 @@ public final class Redactions {
         String sender = redaction.getSender();
         boolean isSuppressed = isByAuthor(redaction, target)
                 ? seals.isVoid(redaction, sender)
-                : (!isSameServer(room, redaction, target) && !precedesLossOfPower(redaction))
-                        || seals.wasVoid(redaction)
-                        || revocations.isCanceled(redaction);
+                : seals.wasVoid(redaction) || !keepsRight(redaction, !isSameServer(room, redaction, target));
         return isSuppressed ? Effect.SUPPRESSED : Effect.APPLIED;
+    }
+
+    private boolean keepsRight(StoredEvent redaction, boolean needsRedactLevel) {
+        RightCheck check = revocations.createRightCheck(redaction);
+        return check != null
+                ? check.permitsRedaction(needsRedactLevel)
+                : (!needsRedactLevel || precedesLossOfPower(redaction)) && !revocations.isCanceled(redaction);
     }
 
     /** As {@link #computeEffect}, but {@link Effect#INVALID} for a contested redaction, which never justifies an erasure. */
@@ -147,10 +153,14 @@ public final class Redactions {
      * its sender, or a revocation of a user who gave the sender rights. That need not be effective, because an event that has yet to arrive can make it so.
      */
     public boolean isContested(StoredEvent redaction, StoredEvent target) {
-        return !isByAuthor(redaction, target)
-                && (revocations.hasConcurrentRevocation(redaction)
-                        || revocations.hasRevokedGrantor(redaction)
-                        || seals.hasConcurrentSeal(redaction));
+        if (isByAuthor(redaction, target)) {
+            return false;
+        }
+        RightCheck check = revocations.createRightCheck(redaction);
+        boolean hasRevocation = check != null
+                ? check.isContested(!isSameServer(room, redaction, target))
+                : revocations.hasConcurrentRevocation(redaction) || revocations.hasRevokedGrantor(redaction);
+        return hasRevocation || seals.hasConcurrentSeal(redaction);
     }
 
     public static boolean isByAuthor(StoredEvent redaction, StoredEvent target) {

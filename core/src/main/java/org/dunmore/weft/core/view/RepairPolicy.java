@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.view;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -58,12 +59,12 @@ public final class RepairPolicy {
 
     /** Returns whether {@link #pollRepair} must be called. It takes constant time for each new state event. */
     public boolean needsPoll(Room room) {
-        return getRepairs(room).scanEvents();
+        return hasRepairs(room) && getRepairs(room).scanEvents();
     }
 
     /** Returns whether the last {@link #pollRepair} ended before it had examined all revocations. */
     public boolean hasUnfinishedPass(Room room) {
-        return getRepairs(room).hasUnfinishedPass();
+        return hasRepairs(room) && getRepairs(room).hasUnfinishedPass();
     }
 
     /**
@@ -73,7 +74,12 @@ public final class RepairPolicy {
      * @param nowMillis the monotonic time
      */
     public @Nullable EventBody pollRepair(Room room, long nowMillis) {
-        return getRepairs(room).pollRepair(nowMillis);
+        return hasRepairs(room) ? getRepairs(room).pollRepair(nowMillis) : null;
+    }
+
+    /** A merge of registers drops no revocation. */
+    private static boolean hasRepairs(Room room) {
+        return room.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2;
     }
 
     private RoomRepairs getRepairs(Room room) {

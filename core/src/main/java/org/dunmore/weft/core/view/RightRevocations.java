@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.view;
 
+import org.dunmore.weft.core.register.RightCheck;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -77,6 +78,12 @@ public final class RightRevocations {
         promotions = new Promotions(room, this);
     }
 
+    /** Returns null in a version without registers. Otherwise the result replaces this class's rules, other than those for seals. */
+    @Nullable
+    RightCheck createRightCheck(StoredEvent event) {
+        return room.getStateGraph().createRightCheck(event.getFrontierBefore(), event.getSender(), room.getCurrentFrontier(), other -> ancestry.isInPast(room, event, other.getPosition()));
+    }
+
     Promotions getPromotions() {
         return promotions;
     }
@@ -100,17 +107,33 @@ public final class RightRevocations {
 
     /** Returns whether a revocation of the sender that {@code filter} accepts is concurrent with the accepted {@code event}. */
     public boolean hasConcurrentRevocation(StoredEvent event, Predicate<StateEvent> filter) {
-        return hasConcurrentRevocation(event, _ -> true, filter);
+        return hasConcurrentRevocation(event, _ -> true, _ -> true, filter);
     }
 
-    /** {@code candidateFilter} is applied before any power levels are read, so it also gets events that revoke nothing. */
+    /**
+     * {@code branchFilter} gets the first candidate of each branch, before any ancestry search. {@code candidateFilter} is
+     * applied before any power levels are read, so it also gets events that revoke nothing.
+     */
     boolean hasConcurrentRevocation(
-            StoredEvent event, Predicate<StateEvent> candidateFilter, Predicate<StateEvent> filter) {
+            StoredEvent event,
+            Predicate<StateEvent> branchFilter,
+            Predicate<StateEvent> candidateFilter,
+            Predicate<StateEvent> filter) {
         Predicate<StateEvent> isMatch = revocation -> filter.test(revocation) && !isSupersededRepair(revocation, event);
-        return hasConcurrentCandidate(
-                        new Key(EventTypes.MEMBER, event.getSender()), event, candidateFilter.and(isMatch))
-                || getBranches(POWER_LEVELS_KEY).stream()
-                        .anyMatch(branch -> hasConcurrentDemotion(branch, event, candidateFilter, isMatch));
+        for (List<StateEvent> branch : getBranches(new Key(EventTypes.MEMBER, event.getSender()))) {
+            if (branchFilter.test(branch.getFirst())
+                    && listConcurrentEvents(branch, countAncestors(branch, event), event).stream()
+                            .anyMatch(candidateFilter.and(isMatch))) {
+                return true;
+            }
+        }
+        for (List<StateEvent> branch : getBranches(POWER_LEVELS_KEY)) {
+            if (branchFilter.test(branch.getFirst())
+                    && hasConcurrentDemotion(branch, event, candidateFilter, isMatch)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

@@ -1,0 +1,224 @@
+package org.dunmore.weft.core.register;
+
+import java.util.HashMap;
+import java.util.Map;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.auth.JoinRule;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
+/** The check of docs/registers.md: whether the decisions so far permit an operation. */
+final class OperationCheck {
+    private static final int INVITE_RULE = 1;
+    private static final int KNOCK_RULE = 2;
+    private static final int PUBLIC_RULE = 3;
+
+    /** A chain of invites can be as long as the room's history, so deeper checks are restarted from a loop. */
+    private static final int MAX_RECURSION_DEPTH = 32;
+
+    private final RegisterGraph graph;
+    private final Operations operations;
+    private final Decisions decisions;
+    private final Lineages lineages;
+    private final IntConsumer restrictionListener;
+
+    /** Whether each undecided operation that was checked stands. */
+    private final Map<Integer, Boolean> standingResults = new HashMap<>();
+
+    private int recursionDepth;
+
+    /** An operation whose check exceeded {@link #MAX_RECURSION_DEPTH}, or NONE. While there is one, results are void. */
+    private int deferredOperation = NONE;
+
+    private record OperationReader(RegisterGraph graph, int operation, int event) implements Reader {
+        @Override
+        public int getCitedWrite(int register) {
+            return graph.operations.getCitedWrite(operation, register);
+        }
+
+        @Override
+        public boolean followsWrite(int write) {
+            return write < operation && graph.ancestry.isAncestor(graph.operations.getEvent(write), event);
+        }
+
+        @Override
+        public boolean isConcurrentWith(int write) {
+            int writeEvent = graph.operations.getEvent(write);
+            return writeEvent != event && !graph.ancestry.isAncestor(event, writeEvent);
+        }
+    }
+
+    /** The instance is valid until an operation other than a join is decided. For the listener, see {@link Readings}. */
+    OperationCheck(RegisterGraph graph, Decisions decisions, Lineages lineages, IntConsumer restrictionListener) {
+        this.graph = graph;
+        this.decisions = decisions;
+        this.lineages = lineages;
+        this.restrictionListener = restrictionListener;
+        operations = graph.operations;
+    }
+
+    static int getRuleValue(JoinRule rule) {
+        return switch (rule) {
+            case PUBLIC -> PUBLIC_RULE;
+            case KNOCK, KNOCK_RESTRICTED -> KNOCK_RULE;
+            case INVITE, RESTRICTED -> INVITE_RULE;
+            case PRIVATE -> 0;
+        };
+    }
+
+    /** Returns whether a sender with {@code senderLevel} may change another user's level, which is {@code targetLevel}. */
+    static boolean permitsLevelTarget(long senderLevel, long targetLevel, long newLevel, boolean isInteger) {
+        return targetLevel < senderLevel || (isInteger && targetLevel == senderLevel && newLevel == senderLevel);
+    }
+
+    Readings createReadings(int operation) {
+        return new Readings(graph, decisions, lineages, new OperationReader(graph, operation, operations.getEvent(operation)), restrictionListener);
+    }
+
+    /** Returns the status that the check gives {@code operation} with a level of at most {@code maxLevel}. */
+    OperationStatus checkOperation(int operation, long maxLevel) {
+        IntArrayList deferred = new IntArrayList(0);
+        while (true) {
+            if (deferred.isEmpty()) {
+                OperationStatus status = applyRules(operation, maxLevel);
+                if (deferredOperation == NONE) {
+                    return status;
+                }
+            } else {
+                var _ = isStanding(deferred.topInt());
+            }
+            if (deferredOperation == NONE) {
+                deferred.popInt();
+            } else {
+                deferred.add(deferredOperation);
+                deferredOperation = NONE;
+            }
+        }
+    }
+
+    private boolean isStanding(int operation) {
+        OperationStatus status = decisions.getStatus(operation);
+        if (status != OperationStatus.UNDECIDED) {
+            return status == OperationStatus.VALID;
+        }
+        if (standingResults.containsKey(operation)) {
+            return standingResults.get(operation);
+        }
+        if (recursionDepth == MAX_RECURSION_DEPTH && deferredOperation == NONE) {
+            deferredOperation = operation;
+        }
+        if (deferredOperation != NONE) {
+            return true;
+        }
+        recursionDepth++;
+        boolean isStanding = applyRules(operation, operations.getInitialLevel(operation)) == OperationStatus.VALID;
+        recursionDepth--;
+        if (deferredOperation == NONE) {
+            standingResults.put(operation, isStanding);
+        }
+        return isStanding;
+    }
+
+    private OperationStatus applyRules(int operation, long maxLevel) {
+        graph.steps.addSteps(8);
+        if (operations.hasFlag(operation, Operations.INITIAL_FLAG)) {
+            return OperationStatus.VALID;
+        }
+        Readings readings = createReadings(operation);
+        OperationKind kind = operations.getKind(operation);
+        int sender = operations.getSender(operation);
+        if (!kind.needsJoinedSender()) {
+            return toStatus(permitsOwnMembership(readings, kind, sender));
+        }
+        int join = readings.getCitedWrite(sender, RegisterField.PRESENCE);
+        if (!isStanding(join) || readings.hasRival(sender, ListKind.REMOVALS, join, _ -> true)) {
+            return OperationStatus.CANCELED;
+        }
+        long level = readings.readSenderLevel(sender, maxLevel);
+        if (!permitsChange(readings, operation, level)) {
+            return OperationStatus.CANCELED;
+        }
+        int subject = operations.getSubject(operation);
+        boolean isOverridden = kind == OperationKind.LEVEL
+                && subject != sender
+                && !permitsLevelTarget(level, readings.readTargetLevel(subject), operations.getValue(operation), operations.hasLevel(operation));
+        return isOverridden ? OperationStatus.OVERRIDDEN : OperationStatus.VALID;
+    }
+
+    private boolean permitsOwnMembership(Readings readings, OperationKind kind, int user) {
+        return switch (kind) {
+            case JOIN ->
+                !readings.hasConcurrentWrite(user, ListKind.REMOVALS)
+                        && isUnbanned(readings, user)
+                        && (hasJoinRule(readings, PUBLIC_RULE) || (hasJoinRule(readings, INVITE_RULE) && isInvited(readings, user)));
+            case KNOCK -> isUnbanned(readings, user) && hasJoinRule(readings, KNOCK_RULE);
+            default -> true;
+        };
+    }
+
+    private boolean permitsChange(Readings readings, int operation, long level) {
+        int subject = operations.getSubject(operation);
+        int argument = operations.getArgument(operation);
+        return switch (operations.getKind(operation)) {
+            case PROFILE, JOIN, KNOCK, LEAVE -> true;
+            case INVITE -> level >= readings.readThreshold(Subjects.INVITE) && isUnbanned(readings, subject);
+            case KICK -> level >= readings.readThreshold(Subjects.KICK) && level > readings.readTargetLevel(subject);
+            case BAN -> level >= readings.readThreshold(Subjects.BAN) && level > readings.readTargetLevel(subject);
+            case UNBAN ->
+                level >= readings.readThreshold(Subjects.BAN)
+                        && level >= readings.readThreshold(Subjects.KICK)
+                        && level > readings.readTargetLevel(subject);
+            case USER_SEAL -> level >= readings.readThreshold(Subjects.BAN) && level > readings.readTargetLevel(argument);
+            case SERVER_SEAL -> level >= readings.readThreshold(Subjects.BAN) && level > readings.readServerLevel(argument);
+            case SETTING, JOIN_RULE -> level >= readings.readRequiredLevel(argument, Subjects.STATE_DEFAULT);
+            case THRESHOLD -> permitsNewValue(readings, operation, level) && level >= readings.readThreshold(subject);
+            case LEVEL ->
+                permitsNewValue(readings, operation, level)
+                        && (operations.hasLevel(operation)
+                                || subject == Subjects.USERS_DEFAULT
+                                || level >= readings.readTargetLevel(Subjects.USERS_DEFAULT));
+        };
+    }
+
+    private boolean permitsNewValue(Readings readings, int operation, long level) {
+        return level >= operations.getValue(operation)
+                && level >= readings.readRequiredLevel(operations.getArgument(operation), Subjects.STATE_DEFAULT);
+    }
+
+    private boolean isUnbanned(Readings readings, int user) {
+        if (graph.lists.getFirstList(user, ListKind.REMOVALS) == OperationLists.NONE) {
+            return true;
+        }
+        IntPredicate isBan = write -> operations.hasKind(write, OperationKind.BAN);
+        int base = findAdmittingBase(readings, user, RegisterField.BAN, isBan.negate());
+        return !isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan);
+    }
+
+    private boolean isInvited(Readings readings, int user) {
+        IntPredicate isInvite = write -> operations.hasKind(write, OperationKind.INVITE);
+        int base = findAdmittingBase(readings, user, RegisterField.INVITATION, isInvite);
+        return isInvite.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, _ -> true);
+    }
+
+    private boolean hasJoinRule(Readings readings, int minValue) {
+        IntPredicate isPermissive = write -> (write == NONE ? INVITE_RULE : operations.getValue(write)) >= minValue;
+        int base = findAdmittingBase(readings, Subjects.JOIN_RULE, RegisterField.VALUE, isPermissive);
+        return isPermissive.test(base) && !readings.hasRival(Subjects.JOIN_RULE, ListKind.VALUES, base, isPermissive.negate());
+    }
+
+    private int findAdmittingBase(Readings readings, int subject, RegisterField field, IntPredicate isPermissive) {
+        int write = lineages.skipCanceledWrites(readings.getCitedWrite(subject, field), field, false);
+        while (write != NONE
+                && decisions.getStatus(write) != OperationStatus.VALID
+                && !(isPermissive.test(write) && isStanding(write))) {
+            graph.steps.addSteps(4);
+            write = lineages.skipCanceledWrites(lineages.getPreviousWrite(write, field), field, false);
+        }
+        return write;
+    }
+
+    private static OperationStatus toStatus(boolean isPermitted) {
+        return isPermitted ? OperationStatus.VALID : OperationStatus.CANCELED;
+    }
+}

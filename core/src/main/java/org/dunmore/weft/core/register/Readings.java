@@ -1,0 +1,158 @@
+package org.dunmore.weft.core.register;
+
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.auth.PowerLevels;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
+/** Reads registers for one {@link Reader}: their bases, rivals and values (docs/registers.md). */
+final class Readings {
+    private final RegisterGraph graph;
+    private final Operations operations;
+    private final Decisions decisions;
+    private final Lineages lineages;
+    private final Reader reader;
+    private final IntConsumer restrictionListener;
+
+    // The strictest value of the present reading, and its write.
+    private long value;
+    private int source;
+
+    private enum Purpose {
+        SENDER_LEVEL,
+        /** Like SENDER_LEVEL, but an undecided base counts. */
+        QUEUE_LEVEL,
+        TARGET_LEVEL,
+        THRESHOLD;
+
+        boolean takesMinimum() {
+            return this == SENDER_LEVEL || this == QUEUE_LEVEL;
+        }
+    }
+
+    /** {@code restrictionListener} receives each rival that excludes the reader or makes a reading stricter. */
+    Readings(RegisterGraph graph, Decisions decisions, Lineages lineages, Reader reader, IntConsumer restrictionListener) {
+        this.graph = graph;
+        this.decisions = decisions;
+        this.lineages = lineages;
+        this.reader = reader;
+        this.restrictionListener = restrictionListener;
+        operations = graph.operations;
+    }
+
+    /** Returns the lesser of {@code maxLevel} and the level of {@code sender}. */
+    long readSenderLevel(int sender, long maxLevel) {
+        return maxLevel == PowerLevels.INFINITE ? maxLevel : readEntry(sender, Subjects.USERS_DEFAULT, Purpose.SENDER_LEVEL, maxLevel);
+    }
+
+    /** Returns the {@linkplain Rank#source source} of the level of {@code sender}, which is that of {@code rank} unless it is lower. */
+    int findLevelSource(int sender, Rank rank) {
+        source = rank.source();
+        if (rank.level() != PowerLevels.INFINITE) {
+            readEntry(sender, Subjects.USERS_DEFAULT, Purpose.QUEUE_LEVEL, rank.level());
+        }
+        return source;
+    }
+
+    long readTargetLevel(int target) {
+        return readEntry(target, Subjects.USERS_DEFAULT, Purpose.TARGET_LEVEL, Operations.NO_LEVEL);
+    }
+
+    long readServerLevel(int server) {
+        long level = readTargetLevel(Subjects.USERS_DEFAULT);
+        for (int user = graph.subjects.getNextUser(server); user != NONE; user = graph.subjects.getNextUser(user)) {
+            level = Math.max(level, readTargetLevel(user));
+        }
+        return level;
+    }
+
+    /** Returns the value of a property, or the old value of another threshold. */
+    long readThreshold(int subject) {
+        return readRequiredLevel(subject, NONE);
+    }
+
+    long readRequiredLevel(int subject, int defaultProperty) {
+        return readEntry(subject, defaultProperty, Purpose.THRESHOLD, Operations.NO_LEVEL);
+    }
+
+    int getCitedWrite(int subject, RegisterField field) {
+        return subject == Subjects.NONE ? NONE : reader.getCitedWrite(field.getRegister(subject));
+    }
+
+    /** Returns whether {@code filter} accepts a rival among the writes of {@code subject} of that {@code kind}. */
+    boolean hasRival(int subject, ListKind kind, int base, IntPredicate filter) {
+        int list = graph.lists.getFirstList(subject, kind);
+        return list != NONE
+                && hasValidWrite(list, write -> base != NONE && !graph.isAncestor(base, write) && reader.followsWrite(write), filter);
+    }
+
+    boolean hasConcurrentWrite(int subject, ListKind kind) {
+        return hasValidWrite(graph.lists.getFirstList(subject, kind), reader::followsWrite, _ -> true);
+    }
+
+    /** Searches each list between the prefix for which {@code isSkipped} holds and the reader's descendants. */
+    private boolean hasValidWrite(int firstList, IntPredicate isSkipped, IntPredicate filter) {
+        OperationLists lists = graph.lists;
+        for (int list = firstList; list != NONE; list = lists.getNextList(list)) {
+            int size = lists.getSize(list);
+            int index = lists.countPrefix(list, isSkipped);
+            while (index < size) {
+                int write = lists.getOperation(list, index);
+                int bitIndex = operations.getBitIndex(write);
+                int shift = bitIndex % Integer.SIZE;
+                int bits = decisions.getValidBits(bitIndex / Integer.SIZE) >>> shift;
+                if ((bits & 1) == 0) {
+                    index += Math.min(Integer.numberOfTrailingZeros(bits), Integer.SIZE - shift);
+                    continue;
+                }
+                graph.steps.addSteps(2);
+                if (!decisions.includesEvent(operations.getEvent(write))
+                        || !(reader.followsWrite(write) || reader.isConcurrentWith(write))) {
+                    break;
+                }
+                if (decisions.getStatus(write) == OperationStatus.VALID && filter.test(write)) {
+                    restrictionListener.accept(write);
+                    return true;
+                }
+                index++;
+            }
+        }
+        return false;
+    }
+
+    private long readEntry(int subject, int defaultProperty, Purpose purpose, long startValue) {
+        value = startValue;
+        addReading(subject, defaultProperty, purpose);
+        return value;
+    }
+
+    private void addReading(int subject, int defaultProperty, Purpose purpose) {
+        graph.steps.addSteps(4);
+        int base = lineages.skipCanceledWrites(getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, purpose.takesMinimum());
+        if (base == NONE || purpose == Purpose.QUEUE_LEVEL || decisions.getStatus(base) != OperationStatus.UNDECIDED) {
+            addWrite(base, subject, defaultProperty, purpose);
+        }
+        var _ = hasRival(subject, ListKind.VALUES, base, rival -> {
+            long oldValue = value;
+            if (purpose != Purpose.TARGET_LEVEL || operations.getSender(rival) != subject) {
+                addWrite(rival, subject, defaultProperty, purpose);
+            }
+            if (value != oldValue) {
+                restrictionListener.accept(rival);
+            }
+            return false;
+        });
+    }
+
+    private void addWrite(int write, int subject, int defaultProperty, Purpose purpose) {
+        if (operations.hasLevel(write) || Subjects.isProperty(subject)) {
+            long written = write == NONE ? Subjects.getPropertyDefault(subject) : operations.getValue(write);
+            if (purpose.takesMinimum() ? written < value : written > value) {
+                value = written;
+                source = write;
+            }
+        } else if (defaultProperty != NONE) {
+            addReading(defaultProperty, NONE, purpose);
+        }
+    }
+}

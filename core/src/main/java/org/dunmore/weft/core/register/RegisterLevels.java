@@ -1,0 +1,195 @@
+package org.dunmore.weft.core.register;
+
+import java.util.ArrayList;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.dunmore.weft.core.auth.LevelDelta;
+import org.dunmore.weft.core.auth.Levels;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.dunmore.weft.core.collection.PersistentIntArray;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateKey;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
+/** The levels of a resolution: the winner of each entry of the power levels. Immutable. */
+public final class RegisterLevels implements Levels {
+    /** The limit for one event's state. Concurrent events can exceed it together. */
+    public static final int MAX_ENTRY_COUNT = 8192;
+
+    private static final int MAX_CACHED_TABLES = 4;
+
+    /** By subject. */
+    final PersistentIntArray winners;
+
+    private final RegisterGraph graph;
+    private final Operations operations;
+    private final int entryCount;
+
+    /** Receives an entry, whose {@code level} is null if the event {@code winner} removed it. */
+    @FunctionalInterface
+    public interface EntryVisitor {
+        void visitEntry(LevelDelta.Entry entry, int winner);
+    }
+
+    RegisterLevels(RegisterGraph graph) {
+        this(graph, new PersistentIntArray(), 0);
+    }
+
+    private RegisterLevels(RegisterGraph graph, PersistentIntArray winners, int entryCount) {
+        this.graph = graph;
+        this.winners = winners;
+        this.entryCount = entryCount;
+        operations = graph.operations;
+    }
+
+    /** Returns this instance if {@code newWinners} equal its own. */
+    RegisterLevels replaceWinners(PersistentIntArray newWinners) {
+        IntArrayList countChanges = new IntArrayList(0);
+        newWinners.visitDifferences(winners, (_, oldWinner, newWinner) ->
+                countChanges.add(Boolean.compare(operations.hasLevel(newWinner), operations.hasLevel(oldWinner))));
+        return countChanges.isEmpty()
+                ? this
+                : new RegisterLevels(graph, newWinners, entryCount + countChanges.intStream().sum());
+    }
+
+    public boolean hasSameWinners(RegisterLevels other) {
+        return equals(other) || replaceWinners(other.winners).equals(this);
+    }
+
+    public void visitEntries(EntryVisitor visitor) {
+        winners.visitDifferences(new PersistentIntArray(), (subject, _, winner) -> {
+            graph.steps.addSteps(16);
+            Long level = operations.hasLevel(winner) ? operations.getValue(winner) : null;
+            visitor.visitEntry(
+                    new LevelDelta.Entry(graph.subjects.getSection(subject), graph.subjects.getName(subject), level),
+                    operations.getEvent(winner));
+        });
+    }
+
+    /** Returns these levels as one table, in time proportional to their number unless it is cached. */
+    public PowerLevels toPowerLevels() {
+        PowerLevels levels = graph.levelTables.get(this);
+        if (levels == null) {
+            List<LevelDelta.Entry> entries = new ArrayList<>(entryCount);
+            visitEntries((entry, _) -> entries.add(entry));
+            levels = LevelDelta.createLevels(graph.getRootLevels(), entries);
+        }
+        graph.levelTables.putLast(this, levels);
+        if (graph.levelTables.size() > MAX_CACHED_TABLES) {
+            graph.levelTables.pollFirstEntry();
+        }
+        return levels;
+    }
+
+    @Override
+    public long getUserLevel(StateKey user) {
+        return graph.getRootLevels().isCreator(user.stateKey())
+                ? PowerLevels.INFINITE
+                : getValue(graph.subjects.findUser(user), Subjects.USERS_DEFAULT);
+    }
+
+    @Override
+    public long getRequiredLevel(String type, boolean isState) {
+        return type.equals(EventTypes.THIRD_PARTY_INVITE)
+                ? getInviteLevel()
+                : getValue(graph.subjects.findSubject(LevelDelta.EVENTS, type), isState ? Subjects.STATE_DEFAULT : Subjects.EVENTS_DEFAULT);
+    }
+
+    @Override
+    public long getBanLevel() {
+        return getOwnValue(Subjects.BAN);
+    }
+
+    @Override
+    public long getKickLevel() {
+        return getOwnValue(Subjects.KICK);
+    }
+
+    @Override
+    public long getInviteLevel() {
+        return getOwnValue(Subjects.INVITE);
+    }
+
+    @Override
+    public boolean exceedsServer(long level, String serverName) {
+        boolean exceeds = level > getOwnValue(Subjects.USERS_DEFAULT)
+                && graph.getRootLevels().exceedsServer(PowerLevels.INFINITE, serverName);
+        int server = graph.subjects.findServer(serverName);
+        int user = server == NONE ? NONE : graph.subjects.getNextUser(server);
+        for (; exceeds && user != NONE; user = graph.subjects.getNextUser(user)) {
+            graph.steps.addSteps(2);
+            exceeds = level > getValue(user, Subjects.USERS_DEFAULT);
+        }
+        return exceeds;
+    }
+
+    /** Returns null if {@code sender} may make each change of the power levels event {@code body}, or else the broken rule. */
+    public @Nullable String findDeltaViolation(StateKey sender, EventBody body) {
+        long senderLevel = getUserLevel(sender);
+        int newEntryCount = entryCount;
+        for (LevelDelta.Entry entry : listChangedEntries(body)) {
+            int subject = graph.subjects.findSubject(entry.section(), entry.name());
+            long newValue = getNewValue(entry, subject);
+            if (entry.isUserLevel()) {
+                boolean permitsTarget = entry.name().equals(sender.stateKey())
+                        || OperationCheck.permitsLevelTarget(senderLevel, getValue(subject, Subjects.USERS_DEFAULT), newValue, entry.level() != null);
+                if (newValue > senderLevel || !permitsTarget) {
+                    return "the sender cannot raise a user above their own level, or change another user at or above it: " + entry.name();
+                }
+            } else if (Math.max(newValue, getOwnValue(subject)) > senderLevel) {
+                return "the sender cannot change a required level from or to a value above their own level: " + entry.name();
+            }
+            newEntryCount += Boolean.compare(entry.level() != null, operations.hasLevel(getWinner(subject)));
+        }
+        return newEntryCount > Math.max(entryCount, MAX_ENTRY_COUNT)
+                ? "the power levels cannot have more than " + MAX_ENTRY_COUNT + " entries"
+                : null;
+    }
+
+    /** Throws {@code MalformedDataException} if the content of {@code body} is no valid delta. */
+    List<LevelDelta.Entry> listChangedEntries(EventBody body) {
+        List<LevelDelta.Entry> entries = LevelDelta.parseEntries(body, graph.getRootLevels());
+        graph.steps.addSteps(16 * (entries.size() + 1));
+        entries.removeIf(entry -> {
+            int winner = getWinner(graph.subjects.findSubject(entry.section(), entry.name()));
+            return Objects.equals(entry.level(), operations.hasLevel(winner) ? operations.getValue(winner) : null);
+        });
+        return entries;
+    }
+
+    /** Returns the value of the operation that writes {@code entry}, whose subject is {@code subject} or NONE. */
+    long getNewValue(LevelDelta.Entry entry, int subject) {
+        Long level = entry.level();
+        if (level != null) {
+            return level;
+        }
+        return entry.section().equals(LevelDelta.USERS) ? getOwnValue(Subjects.USERS_DEFAULT) : getAbsentValue(subject);
+    }
+
+    /** Returns the write that gives {@code user} their level, or NONE. */
+    int findLevelWrite(int user) {
+        return operations.hasLevel(getWinner(user)) ? getWinner(user) : getWinner(Subjects.USERS_DEFAULT);
+    }
+
+    /** Returns the value of a property or a threshold, without that of any other entry as a default. */
+    private long getOwnValue(int subject) {
+        int winner = getWinner(subject);
+        return winner == NONE ? getAbsentValue(subject) : operations.getValue(winner);
+    }
+
+    private static long getAbsentValue(int subject) {
+        return Subjects.isProperty(subject) ? Subjects.getPropertyDefault(subject) : Operations.NO_LEVEL;
+    }
+
+    private long getValue(int subject, int defaultProperty) {
+        int winner = getWinner(subject);
+        return operations.hasLevel(winner) ? operations.getValue(winner) : getOwnValue(defaultProperty);
+    }
+
+    private int getWinner(int subject) {
+        return subject == Subjects.NONE ? NONE : winners.get(subject);
+    }
+}

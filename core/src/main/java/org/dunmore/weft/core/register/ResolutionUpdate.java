@@ -1,0 +1,314 @@
+package org.dunmore.weft.core.register;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.function.IntPredicate;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+import java.util.PriorityQueue;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
+/**
+ * Derives the resolution of a frontier from that of any other, in slices.
+ *
+ * <p>It runs the queue of docs/registers.md on the added operations only. All others keep their decisions, which take effect
+ * at their ranks. Whenever a decision appears or disappears, the operations that read it at a later rank enter the queue again.
+ */
+public final class ResolutionUpdate {
+    private final RegisterGraph graph;
+    private final Operations operations;
+    private final Resolution base;
+    private final PersistentBitSet events;
+    private final ResolutionEditor editor;
+
+    /** The events that are in only one of the frontiers, and that have not been added or removed yet. */
+    private final IntArrayList changedEvents;
+
+    private final Deque<Notice> notices = new ArrayDeque<>();
+    private final PriorityQueue<Item> queue;
+    private final IntSet queuedOperations = new IntOpenHashSet();
+    private final IntLinkedOpenHashSet changedRegisters = new IntLinkedOpenHashSet();
+
+    /** By list of readers: the index from which on they have had a notice with that effect. */
+    private final Map<Effect, Int2IntMap> noticeStarts = new EnumMap<>(Effect.class);
+
+    private final EarlierDecisions latestDecisions = new EarlierDecisions();
+    private final Lineages lineages;
+    private OperationCheck latestCheck;
+
+    /** What a changed decision can do to its readers. */
+    private enum Effect {
+        RESTRICTS,
+        RELAXES,
+        ANY
+    }
+
+    /** Concerns the descendants of {@code write} that read it, and with {@code includesConcurrent} its concurrent readers. */
+    private record Notice(int write, Effect effect, boolean includesConcurrent) {}
+
+    /** The next {@code rank} of an operation. It differs from {@code ownRank} only if it is a confirmation. */
+    private record Item(Rank rank, Rank ownRank) {}
+
+    /** The decisions before a rank. */
+    private final class EarlierDecisions implements Decisions {
+        /** Null before the first item. */
+        @Nullable
+        Rank rank;
+
+        @Override
+        public boolean includesEvent(int event) {
+            return events.contains(event);
+        }
+
+        @Override
+        public OperationStatus getStatus(int operation) {
+            int decision = editor.getDecision(operation);
+            boolean isDecided = decision != Rank.NO_DECISION
+                    && ((rank != null && rank.compareWithDecision(graph, operation, decision) > 0)
+                            || operations.getKind(operation) == OperationKind.LEAVE);
+            return isDecided ? Rank.getStatus(decision) : OperationStatus.UNDECIDED;
+        }
+
+        @Override
+        public int getValidBits(int wordIndex) {
+            return editor.getValidBits(wordIndex);
+        }
+    }
+
+    /** {@code events} are the events of the new frontier and all their ancestors. */
+    public ResolutionUpdate(Resolution base, PersistentBitSet events) {
+        this.base = base;
+        this.events = events;
+        graph = base.graph;
+        operations = graph.operations;
+        editor = new ResolutionEditor(base, events);
+        changedEvents = base.events.collectDifferences().addSet(events).toList();
+        queue = new PriorityQueue<>((left, right) -> left.rank.compareWith(base.graph, right.rank));
+        lineages = new Lineages(graph, latestDecisions);
+        latestCheck = new OperationCheck(graph, latestDecisions, lineages, _ -> {});
+    }
+
+    public PersistentBitSet getEvents() {
+        return events;
+    }
+
+    /** Does a small part of the work. Returns false if none was left. */
+    public boolean runStep() {
+        if (!changedEvents.isEmpty()) {
+            toggleEvent(changedEvents.popInt());
+        } else if (!notices.isEmpty()) {
+            deliverNotice(notices.remove());
+        } else if (!queue.isEmpty()) {
+            examineItem(queue.remove());
+        } else if (!changedRegisters.isEmpty()) {
+            editor.selectWinner(changedRegisters.removeLastInt());
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Must be called once, after {@link #runStep} has returned false. */
+    public Resolution buildResolution() {
+        return editor.buildResolution();
+    }
+
+    private void toggleEvent(int event) {
+        for (int operation = operations.getFirstOperation(event); operation < operations.getFirstOperation(event + 1); operation++) {
+            if (operations.getKind(operation) == OperationKind.LEAVE) {
+                reportValidityChange(operation, Effect.ANY);
+            } else if (events.contains(event)) {
+                editor.setDecision(operation, Rank.NO_DECISION);
+                startOperation(operation);
+            } else {
+                if (base.getStatus(operation) == OperationStatus.VALID) {
+                    reportValidityChange(operation, Effect.RELAXES);
+                }
+                editor.setDecision(operation, Rank.VALID_DECISION);
+            }
+        }
+    }
+
+    private void startOperation(int operation) {
+        queueNextItem(Rank.createRank(graph, operation, Rank.INITIAL_SOURCE, false), null);
+    }
+
+    private void reconsiderOperation(int operation) {
+        if (base.events.contains(operations.getEvent(operation)) && queuedOperations.add(operation)) {
+            startOperation(operation);
+        }
+    }
+
+    /** Queues the earliest of {@code ownRank} and the possible confirmations after {@code lastRank}. */
+    private void queueNextItem(Rank ownRank, @Nullable Rank lastRank) {
+        graph.steps.addSteps(8);
+        int operation = ownRank.operation();
+        Rank rank = ownRank;
+        if (operations.getKind(operation) == OperationKind.JOIN) {
+            int confirmer = findHighestConfirmer(operation, write -> lastRank == null || operations.getValue(write) < lastRank.level());
+            Rank confirmation = confirmer == NONE ? ownRank : Rank.createRank(graph, operation, confirmer, true);
+            rank = confirmation.compareWith(graph, ownRank) <= 0 ? confirmation : ownRank;
+        }
+        queue.add(new Item(rank, ownRank));
+        if (rank.compareWithDecision(graph, operation, editor.getDecision(operation)) > 0) {
+            retractDecision(operation);
+        }
+    }
+
+    private int findHighestConfirmer(int join, IntPredicate filter) {
+        int highest = NONE;
+        for (int write = operations.getNextConfirmer(join); write != NONE; write = operations.getNextConfirmer(write)) {
+            graph.steps.addSteps(1);
+            if ((highest == NONE || operations.getValue(write) > operations.getValue(highest))
+                    && editor.includesOperation(write)
+                    && filter.test(write)) {
+                highest = write;
+            }
+        }
+        return highest;
+    }
+
+    private void examineItem(Item item) {
+        Rank rank = item.rank;
+        int operation = rank.operation();
+        EarlierDecisions decisions = advanceToRank(rank);
+        if (rank.isConfirmation()) {
+            int confirmer = findHighestConfirmer(
+                    operation, write -> operations.getValue(write) == rank.level() && decisions.getStatus(write) == OperationStatus.VALID);
+            if (confirmer == NONE) {
+                queueNextItem(item.ownRank, rank);
+                return;
+            }
+        }
+        OperationCheck check = decisions.equals(latestDecisions)
+                ? latestCheck
+                : new OperationCheck(graph, decisions, new Lineages(graph, decisions), _ -> {});
+        OperationStatus status = check.checkOperation(operation, rank.level());
+        if (status == OperationStatus.VALID && !rank.isConfirmation()) {
+            int source = check.createReadings(operation).findLevelSource(operations.getSender(operation), rank);
+            if (source != rank.source()) {
+                queueNextItem(Rank.createRank(graph, operation, source, false), rank);
+                return;
+            }
+        }
+        int oldDecision = editor.getDecision(operation);
+        if (Rank.getStatus(oldDecision) != status || rank.compareWithDecision(graph, operation, oldDecision) != 0) {
+            retractDecision(operation);
+            if (status == OperationStatus.VALID) {
+                reportValidityChange(operation, Effect.RESTRICTS);
+            }
+        }
+        editor.setDecision(operation, rank.encodeDecision(status));
+    }
+
+    /** Returns the decisions before {@code rank}. A reconsidered operation can repeat ranks that the queue has passed. */
+    private EarlierDecisions advanceToRank(Rank rank) {
+        Rank latest = latestDecisions.rank;
+        if (latest != null && rank.compareWith(graph, latest) < 0) {
+            EarlierDecisions decisions = new EarlierDecisions();
+            decisions.rank = rank;
+            return decisions;
+        }
+        if (latest != null && !rank.sharesJoinPhase(latest)) {
+            latestCheck = new OperationCheck(graph, latestDecisions, lineages, _ -> {});
+        }
+        latestDecisions.rank = rank;
+        return latestDecisions;
+    }
+
+    private void retractDecision(int operation) {
+        int decision = editor.getDecision(operation);
+        if (decision == Rank.NO_DECISION) {
+            return;
+        }
+        editor.setDecision(operation, Rank.NO_DECISION);
+        OperationKind kind = operations.getKind(operation);
+        if (kind.canRevoke() || kind.canAdmit() || kind == OperationKind.KNOCK) {
+            notices.add(new Notice(operation, Effect.ANY, false));
+        }
+        if (Rank.getStatus(decision) == OperationStatus.VALID) {
+            reportValidityChange(operation, Effect.RELAXES);
+        }
+    }
+
+    private void reportValidityChange(int write, Effect effect) {
+        graph.steps.addSteps(4);
+        OperationKind kind = operations.getKind(write);
+        for (RegisterField field : RegisterField.ALL) {
+            if (kind.writesField(field)) {
+                changedRegisters.add(field.getRegister(operations.getSubject(write)));
+            }
+        }
+        if (kind.canRevoke()) {
+            notices.add(new Notice(write, effect, true));
+        }
+        int join = operations.findConfirmedJoin(write);
+        if (join != NONE && editor.includesOperation(join) && latestDecisions.getStatus(join) == OperationStatus.UNDECIDED) {
+            reconsiderOperation(join);
+        }
+    }
+
+    private void deliverNotice(Notice notice) {
+        int subject = operations.getSubject(notice.write);
+        OperationKind kind = operations.getKind(notice.write);
+        if (kind == OperationKind.THRESHOLD || subject == Subjects.JOIN_RULE || subject == Subjects.USERS_DEFAULT) {
+            notifyReaders(Subjects.ROOM, ListKind.READERS, notice);
+            return;
+        }
+        notifyReaders(subject, ListKind.READERS, notice);
+        if (kind == OperationKind.LEVEL) {
+            notifyReaders(subject, ListKind.TARGET_READERS, notice);
+            notifyReaders(graph.subjects.getServer(subject), ListKind.TARGET_READERS, notice);
+        }
+    }
+
+    private void notifyReaders(int subject, ListKind kind, Notice notice) {
+        OperationLists lists = graph.lists;
+        Int2IntMap starts = noticeStarts.computeIfAbsent(notice.effect, _ -> new Int2IntOpenHashMap());
+        IntPredicate isUnaffected = notice.includesConcurrent
+                ? reader -> graph.isAncestor(reader, notice.write)
+                : reader -> !graph.isAncestor(notice.write, reader);
+        for (int list = lists.getFirstList(subject, kind); list != NONE; list = lists.getNextList(list)) {
+            int end = Math.min(starts.getOrDefault(list, Integer.MAX_VALUE), lists.getSize(list));
+            if (end == 0 || isUnaffected.test(lists.getOperation(list, end - 1))) {
+                continue;
+            }
+            int start = lists.countPrefix(list, isUnaffected);
+            starts.put(list, start);
+            for (int index = start; index < end; index++) {
+                int reader = lists.getOperation(list, index);
+                int event = operations.getEvent(reader);
+                // The rest of the chain is in the queue already, or outside the frontier.
+                if (!base.events.contains(event) || !events.contains(event)) {
+                    break;
+                }
+                notifyReader(reader, notice.effect);
+            }
+        }
+    }
+
+    private void notifyReader(int reader, Effect effect) {
+        int decision = editor.getDecision(reader);
+        boolean keepsDecision = (effect == Effect.RESTRICTS && decision == Rank.CANCELED_DECISION)
+                || (effect == Effect.RELAXES && decision == Rank.VALID_DECISION);
+        boolean canAdmit = operations.getKind(reader).canAdmit();
+        if ((keepsDecision && !canAdmit) || latestDecisions.getStatus(reader) != OperationStatus.UNDECIDED) {
+            return;
+        }
+        if (!keepsDecision) {
+            reconsiderOperation(reader);
+        }
+        // Whether the reader stands before its decision can change even if that decision does not.
+        if (canAdmit) {
+            notices.add(new Notice(reader, effect, false));
+        }
+    }
+}

@@ -1,0 +1,253 @@
+package org.dunmore.weft.core.state;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.dunmore.weft.core.event.EventBody;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.store.KeyValueStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.register.RegisterGraph;
+import org.dunmore.weft.core.register.Resolution;
+import org.dunmore.weft.core.register.ResolutionStore;
+import org.dunmore.weft.core.register.ResolutionUpdate;
+import org.dunmore.weft.core.store.Table;
+import static java.util.Objects.requireNonNull;
+/**
+ * The states of a room of {@code RoomVersion.WEFT_2}. The state of a new frontier is derived from the nearest known one, which
+ * need not be an ancestor.
+ */
+final class RegisterStates implements FrontierStates {
+    private static final int MAX_CACHED_STATES = 1024;
+    private static final int MAX_ANCHORS = 8;
+    private static final int MAX_PENDING_UPDATES = 2;
+    private static final int MAX_EXAMINED_ELEMENTS = 4;
+
+    /** A state replaces an anchor from which it differs in at most this many events. */
+    private static final int ANCHOR_RADIUS = 64;
+
+    /** Bounds the resolution work that a restart repeats. */
+    private static final long SAVE_INTERVAL_MICROSECONDS = 10_000;
+
+    private final KeyValueStore store;
+    private final int roomNumber;
+    private final AuthGraph events;
+    private final FrontierMerger merger;
+    private final WorkCounter work;
+    private final RegisterGraph graph;
+    private final Snapshot emptySnapshot;
+    private final FrontierCache<Snapshot> snapshots;
+
+    /** Recent states that are far apart, such as those of the sides of a split. The most recent is first. */
+    private final List<Snapshot> anchors = new ArrayList<>(1);
+
+    private final List<PendingUpdate> pendingUpdates = new ArrayList<>(0);
+
+    /** Null until the first resolution or save. */
+    private @Nullable ResolutionStore resolutionStore;
+
+    /** The committed state with the most events, which no number of forks evicts. */
+    private Snapshot largestCommitted;
+
+    private Snapshot largest;
+    private long savedWorkCount;
+    private int committedEventCount;
+
+    private record Snapshot(int frontier, int eventCount, Resolution resolution, RoomState state) {}
+
+    private record PendingUpdate(int frontier, Snapshot base, ResolutionUpdate update) {}
+
+    /** Loads what was committed for {@code roomNumber}. */
+    RegisterStates(KeyValueStore store, int roomNumber, PageCache pages, AuthGraph events, FrontierTable table, FrontierMerger merger, WorkCounter work) {
+        this.store = store;
+        this.roomNumber = roomNumber;
+        this.events = events;
+        this.merger = merger;
+        this.work = work;
+        graph = new RegisterGraph(pages, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
+        store.scanPrefix(Table.REGISTER_OPERATIONS.createKey(roomNumber), (_, block) -> {
+            graph.readBlock(block);
+            return true;
+        });
+        committedEventCount = graph.getEventCount();
+        emptySnapshot = new Snapshot(StateGraph.EMPTY_FRONTIER, 0, new Resolution(graph), RoomState.EMPTY);
+        largest = emptySnapshot;
+        largestCommitted = emptySnapshot;
+        // A state that shares nothing takes under 32 bytes a key and 6 an event.
+        snapshots = new FrontierCache<>(events, table, MAX_CACHED_STATES, () -> 32 * events.keys.size() + 6 * events.size(), emptySnapshot);
+    }
+
+    long getWorkCount() {
+        return graph.getWorkCount();
+    }
+
+    @Override
+    public RoomState getState(int frontier) {
+        return requireNonNull(resolveFrontier(frontier, Long.MAX_VALUE)).state;
+    }
+
+    @Override
+    public boolean prepareState(int frontier, long workBudget) {
+        return resolveFrontier(frontier, workBudget) != null;
+    }
+
+    @Override
+    public @Nullable StateEvent getEvent(int frontier, int keyIndex) {
+        return getState(frontier).getByKeyIndex(keyIndex);
+    }
+
+    @Override
+    public boolean isUnconflicted(int frontier, StateEvent event) {
+        Snapshot snapshot = snapshots.get(frontier);
+        return snapshot != null && snapshot.state.eventIndexes.contains(event.index);
+    }
+
+    @Override
+    public void addEvent(StateEvent event, EventBody body, RoomState stateBefore) {
+        Snapshot before = requireNonNull(resolveFrontier(event.frontierBefore, Long.MAX_VALUE));
+        Resolution after = graph.addEvent(merger.getElements(event.frontierBefore), before.resolution, event.change, body);
+        addSnapshot(createSnapshot(event.getFrontierAfter(), before.eventCount + 1, after, before));
+    }
+
+    @Override
+    public void addLoadedEvent(StateEvent event) {
+        if (event.index >= committedEventCount) {
+            throw new IllegalStateException("the store has no operations for the state event " + event);
+        }
+    }
+
+    @Override
+    public void commit() {
+        if (graph.getEventCount() > committedEventCount) {
+            store.put(Table.REGISTER_OPERATIONS.createKey(roomNumber, committedEventCount), graph.commitBlock());
+            committedEventCount = graph.getEventCount();
+        }
+        largestCommitted = largest;
+        if (graph.getWorkCount() - savedWorkCount >= SAVE_INTERVAL_MICROSECONDS && largest.frontier != StateGraph.EMPTY_FRONTIER) {
+            savedWorkCount = graph.getWorkCount();
+            Snapshot saved = largest;
+            loadResolutionStore().saveResolution(saved.frontier, saved.resolution);
+        }
+    }
+
+    @Override
+    public void rollback(IntPredicate isRemovedFrontier) {
+        graph.rollback();
+        snapshots.removeIf(isRemovedFrontier);
+        anchors.removeIf(anchor -> isRemovedFrontier.test(anchor.frontier));
+        pendingUpdates.removeIf(pending -> isRemovedFrontier.test(pending.frontier) || isRemovedFrontier.test(pending.base.frontier));
+        largest = isRemovedFrontier.test(largest.frontier) ? largestCommitted : largest;
+    }
+
+    /** Returns null if the resolution is unfinished after about {@code workBudget} microseconds. */
+    private @Nullable Snapshot resolveFrontier(int frontier, long workBudget) {
+        long startWorkCount = graph.getWorkCount();
+        Snapshot snapshot = snapshots.get(frontier);
+        while (snapshot == null || snapshot.frontier != frontier) {
+            PendingUpdate pending = selectUpdate(frontier);
+            while (pending.update.runStep()) {
+                if (graph.getWorkCount() - startWorkCount >= workBudget) {
+                    pendingUpdates.addFirst(pending);
+                    truncateList(pendingUpdates, MAX_PENDING_UPDATES);
+                    return null;
+                }
+            }
+            Resolution resolution = pending.update.buildResolution();
+            snapshot = createSnapshot(pending.frontier, countEvents(resolution), resolution, pending.base);
+            addSnapshot(snapshot);
+        }
+        return snapshot;
+    }
+
+    /** Takes the pending update whose result is nearer to {@code frontier} than every known state, or starts a new one. */
+    private PendingUpdate selectUpdate(int frontier) {
+        loadResolutionStore();
+        PersistentBitSet target = collectEvents(frontier);
+        List<Snapshot> candidates = new ArrayList<>(anchors);
+        candidates.add(largest);
+        Arrays.stream(merger.getElements(frontier))
+                .limit(MAX_EXAMINED_ELEMENTS)
+                .mapToObj(element -> snapshots.get(FrontierTable.getSingleton(element)))
+                .filter(Objects::nonNull)
+                .forEach(candidates::add);
+        Snapshot nearest = emptySnapshot;
+        int minDistance = measureDistance(PersistentBitSet.EMPTY, target, Integer.MAX_VALUE);
+        for (Snapshot candidate : candidates) {
+            int distance = measureDistance(candidate.resolution.getEvents(), target, minDistance);
+            if (distance < minDistance) {
+                nearest = candidate;
+                minDistance = distance;
+            }
+        }
+        for (int i = 0; i < pendingUpdates.size(); i++) {
+            PendingUpdate pending = pendingUpdates.get(i);
+            if (pending.frontier == frontier || measureDistance(pending.update.getEvents(), target, minDistance) < minDistance) {
+                return pendingUpdates.remove(i);
+            }
+        }
+        return new PendingUpdate(frontier, nearest, new ResolutionUpdate(nearest.resolution, target));
+    }
+
+    private ResolutionStore loadResolutionStore() {
+        if (resolutionStore == null) {
+            resolutionStore = new ResolutionStore(store, roomNumber, emptySnapshot.resolution, this::collectEvents);
+            Resolution stored = resolutionStore.getResolution();
+            if (countEvents(stored) > largest.eventCount) {
+                // It serves only as a base, so it needs no frontier.
+                largest = createSnapshot(StateGraph.EMPTY_FRONTIER, countEvents(stored), stored, emptySnapshot);
+                largestCommitted = largest;
+            }
+        }
+        return resolutionStore;
+    }
+
+    private Snapshot createSnapshot(int frontier, int eventCount, Resolution resolution, Snapshot base) {
+        IntArrayList toggled = new IntArrayList(2);
+        resolution.visitStateChanges(base.resolution, (oldEvent, newEvent) -> {
+            toggled.add(oldEvent);
+            toggled.add(newEvent);
+        });
+        toggled.removeIf((int index) -> index == AuthGraph.NONE);
+        return new Snapshot(frontier, eventCount, resolution, base.state.toggleEvents(toggled, events).replaceResolution(resolution));
+    }
+
+    private void addSnapshot(Snapshot snapshot) {
+        snapshots.put(snapshot.frontier, snapshot);
+        largest = snapshot.eventCount >= largest.eventCount ? snapshot : largest;
+        for (int i = 0; i < anchors.size(); i++) {
+            if (measureDistance(anchors.get(i).resolution.getEvents(), snapshot.resolution.getEvents(), ANCHOR_RADIUS) <= ANCHOR_RADIUS) {
+                anchors.remove(i);
+                break;
+            }
+        }
+        anchors.addFirst(snapshot);
+        truncateList(anchors, MAX_ANCHORS);
+    }
+
+    private PersistentBitSet collectEvents(int frontier) {
+        PersistentBitSet.Editor included = merger.getPast(frontier).edit();
+        for (int element : merger.getElements(frontier)) {
+            included.add(element);
+        }
+        return included.build();
+    }
+
+    private int countEvents(Resolution resolution) {
+        return measureDistance(PersistentBitSet.EMPTY, resolution.getEvents(), Integer.MAX_VALUE);
+    }
+
+    private int measureDistance(PersistentBitSet left, PersistentBitSet right, int maxDistance) {
+        work.addOperations(10L + events.size() / 512, 4);
+        return left.countDifferences(right, maxDistance);
+    }
+
+    private static void truncateList(List<?> list, int maxSize) {
+        if (list.size() > maxSize) {
+            list.removeLast();
+        }
+    }
+}
