@@ -25,8 +25,7 @@ public final class AuthRules {
         };
     }
 
-    public static @Nullable String findLevelViolation(
-            Levels levels, StateKey sender, String type, boolean isState) {
+    public static @Nullable String findLevelViolation(Levels levels, StateKey sender, String type, boolean isState) {
         return levels.getUserLevel(sender) < levels.getRequiredLevel(type, isState)
                 ? "the sender's power level is below the level that the event type requires"
                 : null;
@@ -60,7 +59,9 @@ public final class AuthRules {
     private static @Nullable String findSettingViolation(StateChange change, Levels levels) {
         String violation =
                 findLevelViolation(levels, change.sender(), change.key().type(), true);
-        return violation == null && change.kind() == StateChange.Kind.POWER_LEVELS && levels instanceof PowerLevels table
+        return violation == null
+                        && change.kind() == StateChange.Kind.POWER_LEVELS
+                        && levels instanceof PowerLevels table
                 ? table.findChangeViolation(change.powerLevels(), change.sender())
                 : violation;
     }

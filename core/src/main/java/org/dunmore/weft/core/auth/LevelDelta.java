@@ -1,15 +1,17 @@
 package org.dunmore.weft.core.auth;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import org.dunmore.weft.core.event.EventBody;
 import java.util.HashMap;
-import org.dunmore.weft.core.codec.Json;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
-import static java.util.Objects.requireNonNull;
+
 /** The content of a power levels event in {@link RoomVersion#WEFT_2}, which lists only the entries that it changes. */
 public final class LevelDelta {
     /** The section of the integers at the top level of the content. */
@@ -21,11 +23,13 @@ public final class LevelDelta {
     public static final List<String> PROPERTY_NAMES = List.of(LevelTableParser.PROPERTY_NAMES);
 
     /** One entry of the power levels. A null {@code level} removes it. */
-    public record Entry(String section, String name, @Nullable Long level) {
+    public record Entry(
+            String section, String name, @Nullable Long level) {
         /** Returns whether it is the level of a user or the default one, and so no threshold. */
         public boolean isUserLevel() {
             return section.equals(USERS)
-                    || (section.equals(PROPERTIES) && name.equals(PROPERTY_NAMES.get(LevelTableParser.USERS_DEFAULT_INDEX)));
+                    || (section.equals(PROPERTIES)
+                            && name.equals(PROPERTY_NAMES.get(LevelTableParser.USERS_DEFAULT_INDEX)));
         }
     }
 
@@ -64,11 +68,15 @@ public final class LevelDelta {
             }
         }
         Map<String, Long> properties = sections.getOrDefault(PROPERTIES, Map.of());
-        return new PowerLevels(rootLevels, LevelTable.create(
-                PROPERTY_NAMES.stream().mapToLong(name -> properties.getOrDefault(name, LevelTable.ABSENT)).toArray(),
-                sections.getOrDefault(EVENTS, Map.of()),
-                sections.getOrDefault(NOTIFICATIONS, Map.of()),
-                sections.getOrDefault(USERS, Map.of())));
+        return new PowerLevels(
+                rootLevels,
+                LevelTable.create(
+                        PROPERTY_NAMES.stream()
+                                .mapToLong(name -> properties.getOrDefault(name, LevelTable.ABSENT))
+                                .toArray(),
+                        sections.getOrDefault(EVENTS, Map.of()),
+                        sections.getOrDefault(NOTIFICATIONS, Map.of()),
+                        sections.getOrDefault(USERS, Map.of())));
     }
 
     private static @Nullable Long parseLevel(JsonNode value, String propertyName) {

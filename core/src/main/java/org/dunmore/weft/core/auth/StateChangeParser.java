@@ -91,8 +91,9 @@ public final class StateChangeParser {
             if (create.kind().findRoomVersion() == RoomVersion.WEFT_2) {
                 kind = Kind.LEVEL_DELTA;
             } else {
-            kind = Kind.POWER_LEVELS;
-            levels = new PowerLevels(levelsBefore, LevelTableParser.parsePowerLevels(content, levelsBefore::isCreator));
+                kind = Kind.POWER_LEVELS;
+                levels = new PowerLevels(
+                        levelsBefore, LevelTableParser.parsePowerLevels(content, levelsBefore::isCreator));
             }
         } else if (type.equals(EventTypes.JOIN_RULES) && stateKey.isEmpty()) {
             kind = Kind.JOIN_RULES;

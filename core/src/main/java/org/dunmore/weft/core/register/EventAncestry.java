@@ -3,6 +3,7 @@ package org.dunmore.weft.core.register;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+
 /**
  * The ancestry among a room's state events, which are numbered in topological order.
  *

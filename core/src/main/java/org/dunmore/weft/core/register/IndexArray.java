@@ -1,12 +1,13 @@
 package org.dunmore.weft.core.register;
 
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.PagedIntArray;
+
 /** A paged array whose changes since the last commit can be written out or undone. */
 final class IndexArray {
     private final PagedIntArray values;

@@ -1,8 +1,9 @@
 package org.dunmore.weft.core.register;
 
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import static org.dunmore.weft.core.register.Operations.NONE;
 
 /** Skips the canceled writes of lineages, with shortcuts, because a heal can cancel thousands in a row. */
 final class Lineages {

@@ -1,12 +1,13 @@
 package org.dunmore.weft.core.register;
 
+import static org.dunmore.weft.core.register.Operations.NONE;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.Map;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.JoinRule;
-import static org.dunmore.weft.core.register.Operations.NONE;
 
 /** The check of docs/registers.md: whether the decisions so far permit an operation. */
 final class OperationCheck {
@@ -73,7 +74,12 @@ final class OperationCheck {
     }
 
     Readings createReadings(int operation) {
-        return new Readings(graph, decisions, lineages, new OperationReader(graph, operation, operations.getEvent(operation)), restrictionListener);
+        return new Readings(
+                graph,
+                decisions,
+                lineages,
+                new OperationReader(graph, operation, operations.getEvent(operation)),
+                restrictionListener);
     }
 
     /** Returns the status that the check gives {@code operation} with a level of at most {@code maxLevel}. */
@@ -142,7 +148,11 @@ final class OperationCheck {
         int subject = operations.getSubject(operation);
         boolean isOverridden = kind == OperationKind.LEVEL
                 && subject != sender
-                && !permitsLevelTarget(level, readings.readTargetLevel(subject), operations.getValue(operation), operations.hasLevel(operation));
+                && !permitsLevelTarget(
+                        level,
+                        readings.readTargetLevel(subject),
+                        operations.getValue(operation),
+                        operations.hasLevel(operation));
         return isOverridden ? OperationStatus.OVERRIDDEN : OperationStatus.VALID;
     }
 
@@ -151,7 +161,8 @@ final class OperationCheck {
             case JOIN ->
                 !readings.hasConcurrentWrite(user, ListKind.REMOVALS)
                         && isUnbanned(readings, user)
-                        && (hasJoinRule(readings, PUBLIC_RULE) || (hasJoinRule(readings, INVITE_RULE) && isInvited(readings, user)));
+                        && (hasJoinRule(readings, PUBLIC_RULE)
+                                || (hasJoinRule(readings, INVITE_RULE) && isInvited(readings, user)));
             case KNOCK -> isUnbanned(readings, user) && hasJoinRule(readings, KNOCK_RULE);
             default -> true;
         };
@@ -169,8 +180,10 @@ final class OperationCheck {
                 level >= readings.readThreshold(Subjects.BAN)
                         && level >= readings.readThreshold(Subjects.KICK)
                         && level > readings.readTargetLevel(subject);
-            case USER_SEAL -> level >= readings.readThreshold(Subjects.BAN) && level > readings.readTargetLevel(argument);
-            case SERVER_SEAL -> level >= readings.readThreshold(Subjects.BAN) && level > readings.readServerLevel(argument);
+            case USER_SEAL ->
+                level >= readings.readThreshold(Subjects.BAN) && level > readings.readTargetLevel(argument);
+            case SERVER_SEAL ->
+                level >= readings.readThreshold(Subjects.BAN) && level > readings.readServerLevel(argument);
             case SETTING, JOIN_RULE -> level >= readings.readRequiredLevel(argument, Subjects.STATE_DEFAULT);
             case THRESHOLD -> permitsNewValue(readings, operation, level) && level >= readings.readThreshold(subject);
             case LEVEL ->
@@ -204,7 +217,8 @@ final class OperationCheck {
     private boolean hasJoinRule(Readings readings, int minValue) {
         IntPredicate isPermissive = write -> (write == NONE ? INVITE_RULE : operations.getValue(write)) >= minValue;
         int base = findAdmittingBase(readings, Subjects.JOIN_RULE, RegisterField.VALUE, isPermissive);
-        return isPermissive.test(base) && !readings.hasRival(Subjects.JOIN_RULE, ListKind.VALUES, base, isPermissive.negate());
+        return isPermissive.test(base)
+                && !readings.hasRival(Subjects.JOIN_RULE, ListKind.VALUES, base, isPermissive.negate());
     }
 
     private int findAdmittingBase(Readings readings, int subject, RegisterField field, IntPredicate isPermissive) {

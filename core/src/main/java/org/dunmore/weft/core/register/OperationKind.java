@@ -30,24 +30,27 @@ enum OperationKind {
         return switch (field) {
             case VALUE -> list == ListKind.VALUES ? 0 : NOT_WRITTEN;
             case PROFILE -> this == PROFILE ? 0 : NOT_WRITTEN;
-            case PRESENCE -> switch (this) {
-                case BAN, KICK, LEAVE -> 0;
-                case JOIN -> 1;
-                default -> NOT_WRITTEN;
-            };
-            case INVITATION -> switch (this) {
-                case BAN, KICK -> 0;
-                case INVITE -> 1;
-                case KNOCK -> 2;
-                case UNBAN, LEAVE -> 3;
-                default -> NOT_WRITTEN;
-            };
-            case BAN -> switch (this) {
-                case BAN -> 0;
-                case UNBAN -> 1;
-                case JOIN -> 2;
-                default -> NOT_WRITTEN;
-            };
+            case PRESENCE ->
+                switch (this) {
+                    case BAN, KICK, LEAVE -> 0;
+                    case JOIN -> 1;
+                    default -> NOT_WRITTEN;
+                };
+            case INVITATION ->
+                switch (this) {
+                    case BAN, KICK -> 0;
+                    case INVITE -> 1;
+                    case KNOCK -> 2;
+                    case UNBAN, LEAVE -> 3;
+                    default -> NOT_WRITTEN;
+                };
+            case BAN ->
+                switch (this) {
+                    case BAN -> 0;
+                    case UNBAN -> 1;
+                    case JOIN -> 2;
+                    default -> NOT_WRITTEN;
+                };
         };
     }
 

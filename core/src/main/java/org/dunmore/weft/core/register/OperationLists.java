@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.register;
 
 import java.util.function.IntPredicate;
+
 /**
  * The operations of each subject, with one list for each {@link ListKind} and {@linkplain EventAncestry chain}. In a list, the
  * ancestors of any event are a prefix and its descendants a suffix, so binary searches find the concurrent operations.

@@ -1,16 +1,17 @@
 package org.dunmore.weft.core.register;
 
-import java.util.Arrays;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventTypes;
+import static java.util.Objects.requireNonNull;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
-import static java.util.Objects.requireNonNull;
-import static org.dunmore.weft.core.register.Operations.NONE;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.register.Operations.Draft;
 
 /** Derives the operations of one accepted state event from the resolution before it, and adds them to the graph. */
@@ -60,21 +61,42 @@ final class OperationWriter {
             case INITIAL_JOIN -> new Draft(OperationKind.JOIN, Operations.INITIAL_FLAG, subject, sender, NONE, 0);
             case MEMBER -> new Draft(classifyMemberEvent(subject), 0, subject, sender, NONE, 0);
             case USER_SEAL ->
-                new Draft(OperationKind.USER_SEAL, 0, subject, sender, subjects.internKey(change.target()), getSealValue(body));
+                new Draft(
+                        OperationKind.USER_SEAL,
+                        0,
+                        subject,
+                        sender,
+                        subjects.internKey(change.target()),
+                        getSealValue(body));
             case SERVER_SEAL -> {
-                int server = subjects.internServer(change.key().stateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
+                int server = subjects.internServer(
+                        change.key().stateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
                 yield new Draft(OperationKind.SERVER_SEAL, 0, subject, sender, server, getSealValue(body));
             }
             case JOIN_RULES ->
-                new Draft(OperationKind.JOIN_RULE, 0, subject, sender, internThreshold(), OperationCheck.getRuleValue(change.joinRule()));
+                new Draft(
+                        OperationKind.JOIN_RULE,
+                        0,
+                        subject,
+                        sender,
+                        internThreshold(),
+                        OperationCheck.getRuleValue(change.joinRule()));
             default ->
-                new Draft(OperationKind.SETTING, event == 0 ? Operations.INITIAL_FLAG : 0, subject, sender, internThreshold(), 0);
+                new Draft(
+                        OperationKind.SETTING,
+                        event == 0 ? Operations.INITIAL_FLAG : 0,
+                        subject,
+                        sender,
+                        internThreshold(),
+                        0);
         };
     }
 
     private int internThreshold() {
         String type = change.key().type();
-        return type.equals(EventTypes.THIRD_PARTY_INVITE) ? Subjects.INVITE : subjects.internSubject(LevelDelta.EVENTS, type);
+        return type.equals(EventTypes.THIRD_PARTY_INVITE)
+                ? Subjects.INVITE
+                : subjects.internSubject(LevelDelta.EVENTS, type);
     }
 
     private static long getSealValue(EventBody body) {
@@ -172,7 +194,8 @@ final class OperationWriter {
         boolean isReturn = draft.kind() == OperationKind.JOIN
                 && presence != NONE
                 && operations.getKind(presence).list == ListKind.REMOVALS
-                && !operations.hasKind(before.getWinner(RegisterField.INVITATION.getRegister(sender)), OperationKind.INVITE);
+                && !operations.hasKind(
+                        before.getWinner(RegisterField.INVITATION.getRegister(sender)), OperationKind.INVITE);
         boolean followsReturn = draft.kind().needsJoinedSender()
                 && operations.hasFlag(presence, Operations.LATE_FLAG)
                 && operations.getInitialLevel(presence) >= senderLevel;

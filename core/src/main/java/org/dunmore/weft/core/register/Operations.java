@@ -1,7 +1,8 @@
 package org.dunmore.weft.core.register;
 
-import java.util.stream.IntStream;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
 /** What the state before its event fixed for each operation of a room. Operations are numbered in the order of their events. */
 final class Operations {
     static final int NONE = -1;

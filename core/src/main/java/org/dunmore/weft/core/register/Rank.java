@@ -1,7 +1,8 @@
 package org.dunmore.weft.core.register;
 
-import org.dunmore.weft.core.collection.PersistentIntArray;
 import static org.dunmore.weft.core.register.Operations.NONE;
+
+import org.dunmore.weft.core.collection.PersistentIntArray;
 
 /**
  * A position in the queue of a resolution. An operation's status depends only on the decisions of earlier ranks.
@@ -41,7 +42,9 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
     @SuppressWarnings("EnumOrdinal")
     int encodeDecision(OperationStatus status) {
         return VALID_DECISION
-                + ((source - INITIAL_SOURCE) << SOURCE_SHIFT | (isConfirmation ? CONFIRMATION_FLAG : 0) | status.ordinal());
+                + ((source - INITIAL_SOURCE) << SOURCE_SHIFT
+                        | (isConfirmation ? CONFIRMATION_FLAG : 0)
+                        | status.ordinal());
     }
 
     /** Returns a negative number if this rank is earlier than {@code other}. */
@@ -88,6 +91,8 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         if (operations.getSubject(operation) == operations.getSender(operation)) {
             return OWN_LEVEL_PHASE;
         }
-        return operations.hasLevel(operation) && operations.getValue(operation) == level ? PROMOTION_PHASE : DEFAULT_PHASE;
+        return operations.hasLevel(operation) && operations.getValue(operation) == level
+                ? PROMOTION_PHASE
+                : DEFAULT_PHASE;
     }
 }

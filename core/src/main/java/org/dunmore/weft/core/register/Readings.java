@@ -1,9 +1,10 @@
 package org.dunmore.weft.core.register;
 
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.PowerLevels;
-import static org.dunmore.weft.core.register.Operations.NONE;
 
 /** Reads registers for one {@link Reader}: their bases, rivals and values (docs/registers.md). */
 final class Readings {
@@ -31,7 +32,12 @@ final class Readings {
     }
 
     /** {@code restrictionListener} receives each rival that excludes the reader or makes a reading stricter. */
-    Readings(RegisterGraph graph, Decisions decisions, Lineages lineages, Reader reader, IntConsumer restrictionListener) {
+    Readings(
+            RegisterGraph graph,
+            Decisions decisions,
+            Lineages lineages,
+            Reader reader,
+            IntConsumer restrictionListener) {
         this.graph = graph;
         this.decisions = decisions;
         this.lineages = lineages;
@@ -42,7 +48,9 @@ final class Readings {
 
     /** Returns the lesser of {@code maxLevel} and the level of {@code sender}. */
     long readSenderLevel(int sender, long maxLevel) {
-        return maxLevel == PowerLevels.INFINITE ? maxLevel : readEntry(sender, Subjects.USERS_DEFAULT, Purpose.SENDER_LEVEL, maxLevel);
+        return maxLevel == PowerLevels.INFINITE
+                ? maxLevel
+                : readEntry(sender, Subjects.USERS_DEFAULT, Purpose.SENDER_LEVEL, maxLevel);
     }
 
     /** Returns the {@linkplain Rank#source source} of the level of {@code sender}, which is that of {@code rank} unless it is lower. */
@@ -83,7 +91,10 @@ final class Readings {
     boolean hasRival(int subject, ListKind kind, int base, IntPredicate filter) {
         int list = graph.lists.getFirstList(subject, kind);
         return list != NONE
-                && hasValidWrite(list, write -> base != NONE && !graph.isAncestor(base, write) && reader.followsWrite(write), filter);
+                && hasValidWrite(
+                        list,
+                        write -> base != NONE && !graph.isAncestor(base, write) && reader.followsWrite(write),
+                        filter);
     }
 
     boolean hasConcurrentWrite(int subject, ListKind kind) {
@@ -128,7 +139,8 @@ final class Readings {
 
     private void addReading(int subject, int defaultProperty, Purpose purpose) {
         graph.steps.addSteps(4);
-        int base = lineages.skipCanceledWrites(getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, purpose.takesMinimum());
+        int base = lineages.skipCanceledWrites(
+                getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, purpose.takesMinimum());
         if (base == NONE || purpose == Purpose.QUEUE_LEVEL || decisions.getStatus(base) != OperationStatus.UNDECIDED) {
             addWrite(base, subject, defaultProperty, purpose);
         }

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.register;
 
 import java.util.List;
+
 /** The registers of a {@linkplain Subjects subject}. Only a user has others than {@link #VALUE}. */
 enum RegisterField {
     /** A user's level, a threshold, or the event of a state key. */

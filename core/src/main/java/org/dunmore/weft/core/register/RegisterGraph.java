@@ -1,18 +1,19 @@
 package org.dunmore.weft.core.register;
 
 import java.util.ArrayList;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventId;
-import java.util.function.IntFunction;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.dunmore.weft.core.collection.PageCache;
-import org.dunmore.weft.core.auth.PowerLevels;
 import java.util.SequencedMap;
-import org.dunmore.weft.core.auth.StateChange;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+
 /**
  * The operations of a room of the version {@code org.dunmore.weft.2} (docs/registers.md), with their indexes. It holds nothing
  * that depends on a frontier: that is in each {@link Resolution}. Events are numbered in the order in which they are added.
@@ -100,7 +101,8 @@ public final class RegisterGraph {
 
     /** Returns whether the event of the operation {@code ancestor} is a proper ancestor of that of {@code operation}. */
     boolean isAncestor(int ancestor, int operation) {
-        return ancestor < operation && ancestry.isAncestor(operations.getEvent(ancestor), operations.getEvent(operation));
+        return ancestor < operation
+                && ancestry.isAncestor(operations.getEvent(ancestor), operations.getEvent(operation));
     }
 
     int getDepth(int operation) {

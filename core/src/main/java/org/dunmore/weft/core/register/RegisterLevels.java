@@ -1,23 +1,28 @@
 package org.dunmore.weft.core.register;
 
-import java.util.ArrayList;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventTypes;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.Levels;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.dunmore.weft.core.collection.PersistentIntArray;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
-import static org.dunmore.weft.core.register.Operations.NONE;
+import org.dunmore.weft.core.collection.PersistentIntArray;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.jspecify.annotations.Nullable;
 
 /** The levels of a resolution: the winner of each entry of the power levels. Immutable. */
 public final class RegisterLevels implements Levels {
     /** The limit for one event's state. Concurrent events can exceed it together. */
-    public static final int MAX_ENTRY_COUNT = 8192;
+    public static final int MAX_WEIGHT = 256 << 10;
+
+    /** An entry weighs this, plus the bytes of its name. */
+    private static final int ENTRY_WEIGHT = 16;
 
     private static final int MAX_CACHED_TABLES = 4;
 
@@ -26,7 +31,7 @@ public final class RegisterLevels implements Levels {
 
     private final RegisterGraph graph;
     private final Operations operations;
-    private final int entryCount;
+    private final long weight;
 
     /** Receives an entry, whose {@code level} is null if the event {@code winner} removed it. */
     @FunctionalInterface
@@ -38,21 +43,25 @@ public final class RegisterLevels implements Levels {
         this(graph, new PersistentIntArray(), 0);
     }
 
-    private RegisterLevels(RegisterGraph graph, PersistentIntArray winners, int entryCount) {
+    private RegisterLevels(RegisterGraph graph, PersistentIntArray winners, long weight) {
         this.graph = graph;
         this.winners = winners;
-        this.entryCount = entryCount;
+        this.weight = weight;
         operations = graph.operations;
     }
 
     /** Returns this instance if {@code newWinners} equal its own. */
     RegisterLevels replaceWinners(PersistentIntArray newWinners) {
-        IntArrayList countChanges = new IntArrayList(0);
-        newWinners.visitDifferences(winners, (_, oldWinner, newWinner) ->
-                countChanges.add(Boolean.compare(operations.hasLevel(newWinner), operations.hasLevel(oldWinner))));
-        return countChanges.isEmpty()
+        IntArrayList weightChanges = new IntArrayList(0);
+        newWinners.visitDifferences(
+                winners,
+                (subject, oldWinner, newWinner) -> weightChanges.add(getWeightChange(graph.subjects.getName(subject), operations.hasLevel(newWinner), operations.hasLevel(oldWinner))));
+        return weightChanges.isEmpty()
                 ? this
-                : new RegisterLevels(graph, newWinners, entryCount + countChanges.intStream().sum());
+                : new RegisterLevels(
+                        graph,
+                        newWinners,
+                        weight + weightChanges.intStream().asLongStream().sum());
     }
 
     public boolean hasSameWinners(RegisterLevels other) {
@@ -73,7 +82,7 @@ public final class RegisterLevels implements Levels {
     public PowerLevels toPowerLevels() {
         PowerLevels levels = graph.levelTables.get(this);
         if (levels == null) {
-            List<LevelDelta.Entry> entries = new ArrayList<>(entryCount);
+            List<LevelDelta.Entry> entries = new ArrayList<>();
             visitEntries((entry, _) -> entries.add(entry));
             levels = LevelDelta.createLevels(graph.getRootLevels(), entries);
         }
@@ -95,7 +104,9 @@ public final class RegisterLevels implements Levels {
     public long getRequiredLevel(String type, boolean isState) {
         return type.equals(EventTypes.THIRD_PARTY_INVITE)
                 ? getInviteLevel()
-                : getValue(graph.subjects.findSubject(LevelDelta.EVENTS, type), isState ? Subjects.STATE_DEFAULT : Subjects.EVENTS_DEFAULT);
+                : getValue(
+                        graph.subjects.findSubject(LevelDelta.EVENTS, type),
+                        isState ? Subjects.STATE_DEFAULT : Subjects.EVENTS_DEFAULT);
     }
 
     @Override
@@ -129,23 +140,29 @@ public final class RegisterLevels implements Levels {
     /** Returns null if {@code sender} may make each change of the power levels event {@code body}, or else the broken rule. */
     public @Nullable String findDeltaViolation(StateKey sender, EventBody body) {
         long senderLevel = getUserLevel(sender);
-        int newEntryCount = entryCount;
+        long newWeight = weight;
         for (LevelDelta.Entry entry : listChangedEntries(body)) {
             int subject = graph.subjects.findSubject(entry.section(), entry.name());
             long newValue = getNewValue(entry, subject);
             if (entry.isUserLevel()) {
                 boolean permitsTarget = entry.name().equals(sender.stateKey())
-                        || OperationCheck.permitsLevelTarget(senderLevel, getValue(subject, Subjects.USERS_DEFAULT), newValue, entry.level() != null);
+                        || OperationCheck.permitsLevelTarget(
+                                senderLevel,
+                                getValue(subject, Subjects.USERS_DEFAULT),
+                                newValue,
+                                entry.level() != null);
                 if (newValue > senderLevel || !permitsTarget) {
-                    return "the sender cannot raise a user above their own level, or change another user at or above it: " + entry.name();
+                    return "the sender cannot raise a user above their own level, or change another user at or above it: "
+                            + entry.name();
                 }
             } else if (Math.max(newValue, getOwnValue(subject)) > senderLevel) {
-                return "the sender cannot change a required level from or to a value above their own level: " + entry.name();
+                return "the sender cannot change a required level from or to a value above their own level: "
+                        + entry.name();
             }
-            newEntryCount += Boolean.compare(entry.level() != null, operations.hasLevel(getWinner(subject)));
+            newWeight += getWeightChange(entry.name(), entry.level() != null, operations.hasLevel(getWinner(subject)));
         }
-        return newEntryCount > Math.max(entryCount, MAX_ENTRY_COUNT)
-                ? "the power levels cannot have more than " + MAX_ENTRY_COUNT + " entries"
+        return newWeight > Math.max(weight, MAX_WEIGHT)
+                ? "the power levels cannot exceed " + MAX_WEIGHT + " bytes"
                 : null;
     }
 
@@ -178,6 +195,11 @@ public final class RegisterLevels implements Levels {
     private long getOwnValue(int subject) {
         int winner = getWinner(subject);
         return winner == NONE ? getAbsentValue(subject) : operations.getValue(winner);
+    }
+
+    private static int getWeightChange(String name, boolean isListed, boolean wasListed) {
+        int entryWeight = ENTRY_WEIGHT + name.getBytes(UTF_8).length;
+return (isListed ? entryWeight : 0) - (wasListed ? entryWeight : 0);
     }
 
     private static long getAbsentValue(int subject) {

@@ -1,13 +1,14 @@
 package org.dunmore.weft.core.register;
 
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
-import static org.dunmore.weft.core.register.Operations.NONE;
+import org.jspecify.annotations.Nullable;
 
 /** The decisions and the winners of one frontier. Immutable. Related instances share most of their memory. */
 public final class Resolution {
@@ -35,7 +36,13 @@ public final class Resolution {
 
     /** Creates the resolution of the empty frontier. */
     public Resolution(RegisterGraph graph) {
-        this(graph, PersistentBitSet.EMPTY, new PersistentIntArray(), new PersistentIntArray(), new PersistentIntArray(), new RegisterLevels(graph));
+        this(
+                graph,
+                PersistentBitSet.EMPTY,
+                new PersistentIntArray(),
+                new PersistentIntArray(),
+                new PersistentIntArray(),
+                new RegisterLevels(graph));
     }
 
     Resolution(
@@ -70,11 +77,13 @@ public final class Resolution {
     /** Returns, ascending, the events with an operation that is canceled or overridden here, but not in {@code older}. */
     public IntArrayList listNewlyCanceled(@Nullable Resolution older) {
         IntSet canceled = new IntLinkedOpenHashSet();
-        decisions.visitDifferences(older == null ? new PersistentIntArray() : older.decisions, (operation, oldDecision, newDecision) -> {
-            if (Rank.getStatus(oldDecision) == OperationStatus.VALID && Rank.getStatus(newDecision) != OperationStatus.VALID) {
-                canceled.add(graph.operations.getEvent(operation));
-            }
-        });
+        decisions.visitDifferences(
+                older == null ? new PersistentIntArray() : older.decisions, (operation, oldDecision, newDecision) -> {
+                    if (Rank.getStatus(oldDecision) == OperationStatus.VALID
+                            && Rank.getStatus(newDecision) != OperationStatus.VALID) {
+                        canceled.add(graph.operations.getEvent(operation));
+                    }
+                });
         return new IntArrayList(canceled);
     }
 
@@ -119,7 +128,8 @@ public final class Resolution {
         if (operations.hasKind(presence, OperationKind.JOIN)) {
             return selectLater(presence, winners.get(RegisterField.PROFILE.getRegister(subject)));
         }
-        if (operations.hasKind(invitation, OperationKind.INVITE) || operations.hasKind(invitation, OperationKind.KNOCK)) {
+        if (operations.hasKind(invitation, OperationKind.INVITE)
+                || operations.hasKind(invitation, OperationKind.KNOCK)) {
             return invitation;
         }
         int last = winners.get(RegisterField.VALUE.getRegister(subject));
@@ -137,7 +147,9 @@ public final class Resolution {
         newEvents.add(event);
         ResolutionEditor editor = new ResolutionEditor(this, newEvents.build());
         Operations operations = graph.operations;
-        for (int operation = operations.getFirstOperation(event); operation < operations.getFirstOperation(event + 1); operation++) {
+        for (int operation = operations.getFirstOperation(event);
+                operation < operations.getFirstOperation(event + 1);
+                operation++) {
             for (RegisterField field : RegisterField.ALL) {
                 if (operations.getKind(operation).writesField(field)) {
                     editor.setWinner(field.getRegister(operations.getSubject(operation)), operation);

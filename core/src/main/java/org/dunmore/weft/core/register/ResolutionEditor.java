@@ -1,12 +1,13 @@
 package org.dunmore.weft.core.register;
 
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
-import static org.dunmore.weft.core.register.Operations.NONE;
 
 /** Builds a {@link Resolution} from another. Must not be used after {@link #buildResolution}. */
 final class ResolutionEditor {
@@ -73,7 +74,9 @@ final class ResolutionEditor {
         Int2IntMap lastWritesByChain = new Int2IntOpenHashMap();
         graph.steps.addSteps(16);
         for (ListKind kind : field.lists) {
-            for (int list = graph.lists.getFirstList(register / RegisterField.COUNT, kind); list != NONE; list = graph.lists.getNextList(list)) {
+            for (int list = graph.lists.getFirstList(register / RegisterField.COUNT, kind);
+                    list != NONE;
+                    list = graph.lists.getNextList(list)) {
                 int write = findLastValidWrite(list, field);
                 if (write != NONE) {
                     graph.steps.addSteps(4);
@@ -83,11 +86,21 @@ final class ResolutionEditor {
         }
         IntList heads = new IntArrayList(lastWritesByChain.values());
         graph.ancestry.retainMaximalItems(heads, operations::getEvent);
-        setWinner(register, heads.intStream().reduce((left, right) -> selectHead(left, right, field)).orElse(NONE));
+        setWinner(
+                register,
+                heads.intStream()
+                        .reduce((left, right) -> selectHead(left, right, field))
+                        .orElse(NONE));
     }
 
     Resolution buildResolution() {
-        return new Resolution(graph, events, decisions.build(), validBits.build(), winners.build(), base.getLevels().replaceWinners(entryWinners.build()));
+        return new Resolution(
+                graph,
+                events,
+                decisions.build(),
+                validBits.build(),
+                winners.build(),
+                base.getLevels().replaceWinners(entryWinners.build()));
     }
 
     private int selectHead(int left, int right, RegisterField field) {
@@ -101,7 +114,8 @@ final class ResolutionEditor {
             int write = graph.lists.getOperation(list, index);
             int bitIndex = operations.getBitIndex(write);
             int bitCount = bitIndex % Integer.SIZE + 1;
-            int invalidCount = Integer.numberOfLeadingZeros(getValidBits(bitIndex / Integer.SIZE) << (Integer.SIZE - bitCount));
+            int invalidCount =
+                    Integer.numberOfLeadingZeros(getValidBits(bitIndex / Integer.SIZE) << (Integer.SIZE - bitCount));
             if (invalidCount == 0 && operations.getKind(write).writesField(field)) {
                 return write;
             }

@@ -1,15 +1,16 @@
 package org.dunmore.weft.core.register;
 
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
-import java.util.function.IntFunction;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+
 /** Keeps one resolution of a room in the store, so that a restart resolves only the events that it lacks. */
 public final class ResolutionStore {
     private static final int PAGE_LENGTH = 256;
@@ -28,7 +29,8 @@ public final class ResolutionStore {
      *
      * @param eventsSource returns the events of a frontier and their ancestors
      */
-    public ResolutionStore(KeyValueStore store, int roomNumber, Resolution empty, IntFunction<PersistentBitSet> eventsSource) {
+    public ResolutionStore(
+            KeyValueStore store, int roomNumber, Resolution empty, IntFunction<PersistentBitSet> eventsSource) {
         this.store = store;
         this.roomNumber = roomNumber;
         stored = empty;
@@ -48,14 +50,22 @@ public final class ResolutionStore {
     /** Replaces the stored resolution with that of the committed {@code frontier}. Writes only the pages that differ. */
     public void saveResolution(int frontier, Resolution resolution) {
         IntSet decisionPages = new IntLinkedOpenHashSet();
-        resolution.decisions.visitDifferences(stored.decisions, (operation, _, _) -> decisionPages.add(operation / PAGE_LENGTH));
+        resolution.decisions.visitDifferences(
+                stored.decisions, (operation, _, _) -> decisionPages.add(operation / PAGE_LENGTH));
         decisionPages.forEach(page -> writePage(DECISIONS_PART, page, resolution.decisions::get));
         IntSet winnerPages = new IntLinkedOpenHashSet();
-        resolution.winners.visitDifferences(stored.winners, (register, _, _) -> winnerPages.add(register / PAGE_LENGTH));
-        resolution.getLevels().winners.visitDifferences(
-                stored.getLevels().winners, (subject, _, _) -> winnerPages.add(RegisterField.VALUE.getRegister(subject) / PAGE_LENGTH));
+        resolution.winners.visitDifferences(
+                stored.winners, (register, _, _) -> winnerPages.add(register / PAGE_LENGTH));
+        resolution
+                .getLevels()
+                .winners
+                .visitDifferences(
+                        stored.getLevels().winners,
+                        (subject, _, _) -> winnerPages.add(RegisterField.VALUE.getRegister(subject) / PAGE_LENGTH));
         winnerPages.forEach(page -> writePage(WINNERS_PART, page, resolution::getWinner));
-        store.put(Table.REGISTER_RESOLUTIONS.createKey(roomNumber, FRONTIER_PART), new ByteWriter().writeInt(frontier).toByteArray());
+        store.put(
+                Table.REGISTER_RESOLUTIONS.createKey(roomNumber, FRONTIER_PART),
+                new ByteWriter().writeInt(frontier).toByteArray());
         stored = resolution;
     }
 

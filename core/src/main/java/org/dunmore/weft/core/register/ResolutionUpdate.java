@@ -1,20 +1,21 @@
 package org.dunmore.weft.core.register;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.EnumMap;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.core.collection.PersistentBitSet;
 import java.util.PriorityQueue;
-import static org.dunmore.weft.core.register.Operations.NONE;
+import java.util.function.IntPredicate;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the resolution of a frontier from that of any other, in slices.
@@ -122,7 +123,9 @@ public final class ResolutionUpdate {
     }
 
     private void toggleEvent(int event) {
-        for (int operation = operations.getFirstOperation(event); operation < operations.getFirstOperation(event + 1); operation++) {
+        for (int operation = operations.getFirstOperation(event);
+                operation < operations.getFirstOperation(event + 1);
+                operation++) {
             if (operations.getKind(operation) == OperationKind.LEAVE) {
                 reportValidityChange(operation, Effect.ANY);
             } else if (events.contains(event)) {
@@ -153,7 +156,8 @@ public final class ResolutionUpdate {
         int operation = ownRank.operation();
         Rank rank = ownRank;
         if (operations.getKind(operation) == OperationKind.JOIN) {
-            int confirmer = findHighestConfirmer(operation, write -> lastRank == null || operations.getValue(write) < lastRank.level());
+            int confirmer = findHighestConfirmer(
+                    operation, write -> lastRank == null || operations.getValue(write) < lastRank.level());
             Rank confirmation = confirmer == NONE ? ownRank : Rank.createRank(graph, operation, confirmer, true);
             rank = confirmation.compareWith(graph, ownRank) <= 0 ? confirmation : ownRank;
         }
@@ -182,7 +186,9 @@ public final class ResolutionUpdate {
         EarlierDecisions decisions = advanceToRank(rank);
         if (rank.isConfirmation()) {
             int confirmer = findHighestConfirmer(
-                    operation, write -> operations.getValue(write) == rank.level() && decisions.getStatus(write) == OperationStatus.VALID);
+                    operation,
+                    write -> operations.getValue(write) == rank.level()
+                            && decisions.getStatus(write) == OperationStatus.VALID);
             if (confirmer == NONE) {
                 queueNextItem(item.ownRank, rank);
                 return;
@@ -251,7 +257,9 @@ public final class ResolutionUpdate {
             notices.add(new Notice(write, effect, true));
         }
         int join = operations.findConfirmedJoin(write);
-        if (join != NONE && editor.includesOperation(join) && latestDecisions.getStatus(join) == OperationStatus.UNDECIDED) {
+        if (join != NONE
+                && editor.includesOperation(join)
+                && latestDecisions.getStatus(join) == OperationStatus.UNDECIDED) {
             reconsiderOperation(join);
         }
     }

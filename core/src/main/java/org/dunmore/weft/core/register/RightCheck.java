@@ -1,18 +1,19 @@
 package org.dunmore.weft.core.register;
 
-import org.dunmore.weft.core.event.EventTypes;
+import static org.dunmore.weft.core.register.Operations.NONE;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntConsumer;
-import java.util.function.IntFunction;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.LevelDelta;
-import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.auth.StateKey;
-import static org.dunmore.weft.core.register.Operations.NONE;
+import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.event.EventTypes;
 
 /** Checks the right that the sender of a stored event had in the state before it, against the current resolution. */
 public final class RightCheck {
@@ -79,7 +80,8 @@ public final class RightCheck {
         Readings readings = new Readings(graph, decisions, new Lineages(graph, decisions), reader, _ -> {});
         return permitsType(decisions, readings, EventTypes.REDACTION, false)
                 && !readings.hasRival(sender, ListKind.LEAVES, getJoin(), _ -> true)
-                && (!needsRedactLevel || readings.readSenderLevel(sender, initialLevel) >= readings.readThreshold(Subjects.REDACT));
+                && (!needsRedactLevel
+                        || readings.readSenderLevel(sender, initialLevel) >= readings.readThreshold(Subjects.REDACT));
     }
 
     /**
@@ -93,7 +95,8 @@ public final class RightCheck {
                 || searchOperations(
                         streamOwnGrants(EventTypes.REDACTION),
                         this::streamGrants,
-                        grant -> check.checkOperation(grant, operations.getInitialLevel(grant)) == OperationStatus.CANCELED);
+                        grant -> check.checkOperation(grant, operations.getInitialLevel(grant))
+                                == OperationStatus.CANCELED);
     }
 
     /**
@@ -142,7 +145,11 @@ public final class RightCheck {
 
     /** Returns the writes from which an event of {@code type} has its right. Some may be NONE. */
     private IntStream streamOwnGrants(String type) {
-        IntStream thresholds = IntStream.of(graph.subjects.findSubject(LevelDelta.EVENTS, type), Subjects.EVENTS_DEFAULT, Subjects.STATE_DEFAULT, Subjects.REDACT)
+        IntStream thresholds = IntStream.of(
+                        graph.subjects.findSubject(LevelDelta.EVENTS, type),
+                        Subjects.EVENTS_DEFAULT,
+                        Subjects.STATE_DEFAULT,
+                        Subjects.REDACT)
                 .filter(subject -> subject != Subjects.NONE)
                 .map(subject -> before.getWinner(RegisterField.VALUE.getRegister(subject)));
         return IntStream.concat(IntStream.of(getJoin(), before.getLevels().findLevelWrite(sender)), thresholds);
@@ -152,15 +159,19 @@ public final class RightCheck {
     private IntStream streamGrants(int operation) {
         int user = operations.getSender(operation);
         IntStream registers = operations.getKind(operation) == OperationKind.JOIN
-                ? IntStream.of(RegisterField.INVITATION.getRegister(user), RegisterField.VALUE.getRegister(Subjects.JOIN_RULE))
+                ? IntStream.of(
+                        RegisterField.INVITATION.getRegister(user), RegisterField.VALUE.getRegister(Subjects.JOIN_RULE))
                 : IntStream.of(RegisterField.PRESENCE.getRegister(user), RegisterField.VALUE.getRegister(user));
         return registers
                 .map(register -> operations.getCitedWrite(operation, register))
-                .filter(write -> write != NONE && (operations.getKind(write).canAdmit() || operations.getKind(write).writesEntry()));
+                .filter(write -> write != NONE
+                        && (operations.getKind(write).canAdmit()
+                                || operations.getKind(write).writesEntry()));
     }
 
     /** Returns whether {@code condition} holds for one of {@code starts} or, transitively, of their {@code successors}. */
-    private static boolean searchOperations(IntStream starts, IntFunction<IntStream> successors, IntPredicate condition) {
+    private static boolean searchOperations(
+            IntStream starts, IntFunction<IntStream> successors, IntPredicate condition) {
         IntSet visited = new IntOpenHashSet(IntList.of(NONE));
         IntArrayList stack = new IntArrayList();
         starts.filter(visited::add).forEach(stack::add);

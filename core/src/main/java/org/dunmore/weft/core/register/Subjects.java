@@ -1,16 +1,17 @@
 package org.dunmore.weft.core.register;
 
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.collection.InternTable;
-import org.dunmore.weft.core.auth.LevelDelta;
 import java.util.List;
-import org.dunmore.weft.core.collection.PageCache;
+import java.util.function.Supplier;
+import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
-import java.util.function.Supplier;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.InternTable;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+
 /**
  * Numbers the <em>subjects</em> of a room, which own its registers: entries of the power levels, users, servers and state
  * keys. A user and their entry in {@code users} are one subject.
@@ -34,7 +35,12 @@ final class Subjects {
     private static final String KEY_SECTION = "key";
     private static final String SERVER_SECTION = "server";
     private static final List<String> SECTIONS = List.of(
-            LevelDelta.PROPERTIES, LevelDelta.USERS, LevelDelta.EVENTS, LevelDelta.NOTIFICATIONS, KEY_SECTION, SERVER_SECTION);
+            LevelDelta.PROPERTIES,
+            LevelDelta.USERS,
+            LevelDelta.EVENTS,
+            LevelDelta.NOTIFICATIONS,
+            KEY_SECTION,
+            SERVER_SECTION);
     private static final long MODERATOR_LEVEL = 50;
 
     // The offsets of a subject's fields, which follow its lists. Each field holds its value plus 1.
@@ -189,6 +195,9 @@ final class Subjects {
     }
 
     private static byte[] encodeName(String section, String name) {
-        return new ByteWriter(name.length() + 4).writeByte(SECTIONS.indexOf(section)).writeString(name).toByteArray();
+        return new ByteWriter(name.length() + 4)
+                .writeByte(SECTIONS.indexOf(section))
+                .writeString(name)
+                .toByteArray();
     }
 }

@@ -1,7 +1,7 @@
 package org.dunmore.weft.core.state;
 
-import org.dunmore.weft.core.event.EventBody;
 import java.util.function.IntPredicate;
+import org.dunmore.weft.core.event.EventBody;
 import org.jspecify.annotations.Nullable;
 
 /** The resolved states of one room's frontiers. The room version selects the implementation. */

@@ -1,10 +1,12 @@
 package org.dunmore.weft.core.state;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One register of the power levels in a room of {@code RoomVersion.WEFT_2}.
  *
  * @param section one of the sections of {@code LevelDelta}
  * @param level null if {@code winner} removed the entry
  */
-public record LevelEntry(String section, String name, @Nullable Long level, StateEvent winner) {}
+public record LevelEntry(
+        String section, String name, @Nullable Long level, StateEvent winner) {}

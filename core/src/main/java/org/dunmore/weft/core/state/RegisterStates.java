@@ -1,22 +1,24 @@
 package org.dunmore.weft.core.state;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.dunmore.weft.core.event.EventBody;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntPredicate;
-import org.dunmore.weft.core.store.KeyValueStore;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.register.RegisterGraph;
 import org.dunmore.weft.core.register.Resolution;
 import org.dunmore.weft.core.register.ResolutionStore;
 import org.dunmore.weft.core.register.ResolutionUpdate;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The states of a room of {@code RoomVersion.WEFT_2}. The state of a new frontier is derived from the nearest known one, which
  * need not be an ancestor.
@@ -62,7 +64,14 @@ final class RegisterStates implements FrontierStates {
     private record PendingUpdate(int frontier, Snapshot base, ResolutionUpdate update) {}
 
     /** Loads what was committed for {@code roomNumber}. */
-    RegisterStates(KeyValueStore store, int roomNumber, PageCache pages, AuthGraph events, FrontierTable table, FrontierMerger merger, WorkCounter work) {
+    RegisterStates(
+            KeyValueStore store,
+            int roomNumber,
+            PageCache pages,
+            AuthGraph events,
+            FrontierTable table,
+            FrontierMerger merger,
+            WorkCounter work) {
         this.store = store;
         this.roomNumber = roomNumber;
         this.events = events;
@@ -78,7 +87,8 @@ final class RegisterStates implements FrontierStates {
         largest = emptySnapshot;
         largestCommitted = emptySnapshot;
         // A state that shares nothing takes under 32 bytes a key and 6 an event.
-        snapshots = new FrontierCache<>(events, table, MAX_CACHED_STATES, () -> 32 * events.keys.size() + 6 * events.size(), emptySnapshot);
+        snapshots = new FrontierCache<>(
+                events, table, MAX_CACHED_STATES, () -> 32 * events.keys.size() + 6 * events.size(), emptySnapshot);
     }
 
     long getWorkCount() {
@@ -109,7 +119,8 @@ final class RegisterStates implements FrontierStates {
     @Override
     public void addEvent(StateEvent event, EventBody body, RoomState stateBefore) {
         Snapshot before = requireNonNull(resolveFrontier(event.frontierBefore, Long.MAX_VALUE));
-        Resolution after = graph.addEvent(merger.getElements(event.frontierBefore), before.resolution, event.change, body);
+        Resolution after =
+                graph.addEvent(merger.getElements(event.frontierBefore), before.resolution, event.change, body);
         addSnapshot(createSnapshot(event.getFrontierAfter(), before.eventCount + 1, after, before));
     }
 
@@ -127,7 +138,8 @@ final class RegisterStates implements FrontierStates {
             committedEventCount = graph.getEventCount();
         }
         largestCommitted = largest;
-        if (graph.getWorkCount() - savedWorkCount >= SAVE_INTERVAL_MICROSECONDS && largest.frontier != StateGraph.EMPTY_FRONTIER) {
+        if (graph.getWorkCount() - savedWorkCount >= SAVE_INTERVAL_MICROSECONDS
+                && largest.frontier != StateGraph.EMPTY_FRONTIER) {
             savedWorkCount = graph.getWorkCount();
             Snapshot saved = largest;
             loadResolutionStore().saveResolution(saved.frontier, saved.resolution);
@@ -139,7 +151,8 @@ final class RegisterStates implements FrontierStates {
         graph.rollback();
         snapshots.removeIf(isRemovedFrontier);
         anchors.removeIf(anchor -> isRemovedFrontier.test(anchor.frontier));
-        pendingUpdates.removeIf(pending -> isRemovedFrontier.test(pending.frontier) || isRemovedFrontier.test(pending.base.frontier));
+        pendingUpdates.removeIf(
+                pending -> isRemovedFrontier.test(pending.frontier) || isRemovedFrontier.test(pending.base.frontier));
         largest = isRemovedFrontier.test(largest.frontier) ? largestCommitted : largest;
     }
 
@@ -185,7 +198,8 @@ final class RegisterStates implements FrontierStates {
         }
         for (int i = 0; i < pendingUpdates.size(); i++) {
             PendingUpdate pending = pendingUpdates.get(i);
-            if (pending.frontier == frontier || measureDistance(pending.update.getEvents(), target, minDistance) < minDistance) {
+            if (pending.frontier == frontier
+                    || measureDistance(pending.update.getEvents(), target, minDistance) < minDistance) {
                 return pendingUpdates.remove(i);
             }
         }
@@ -212,14 +226,19 @@ final class RegisterStates implements FrontierStates {
             toggled.add(newEvent);
         });
         toggled.removeIf((int index) -> index == AuthGraph.NONE);
-        return new Snapshot(frontier, eventCount, resolution, base.state.toggleEvents(toggled, events).replaceResolution(resolution));
+        return new Snapshot(
+                frontier,
+                eventCount,
+                resolution,
+                base.state.toggleEvents(toggled, events).replaceResolution(resolution));
     }
 
     private void addSnapshot(Snapshot snapshot) {
         snapshots.put(snapshot.frontier, snapshot);
         largest = snapshot.eventCount >= largest.eventCount ? snapshot : largest;
         for (int i = 0; i < anchors.size(); i++) {
-            if (measureDistance(anchors.get(i).resolution.getEvents(), snapshot.resolution.getEvents(), ANCHOR_RADIUS) <= ANCHOR_RADIUS) {
+            if (measureDistance(anchors.get(i).resolution.getEvents(), snapshot.resolution.getEvents(), ANCHOR_RADIUS)
+                    <= ANCHOR_RADIUS) {
                 anchors.remove(i);
                 break;
             }

@@ -1,11 +1,10 @@
 package org.dunmore.weft.core.state;
 
-import java.util.ArrayList;
-import org.dunmore.weft.core.register.Resolution;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -19,6 +18,7 @@ import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.register.Resolution;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable map from type and state key to state event. Related states share most of their memory. */
@@ -52,7 +52,8 @@ public final class RoomState {
             int size,
             PersistentBitSet eventIndexes,
             PersistentBitSet authChain,
-            EventMarks marks, @Nullable Resolution resolution) {
+            EventMarks marks,
+            @Nullable Resolution resolution) {
         this.resolution = resolution;
         this.marks = marks;
         this.graph = graph;
@@ -91,15 +92,17 @@ public final class RoomState {
     public List<LevelEntry> listLevelEntries() {
         List<LevelEntry> entries = new ArrayList<>();
         if (resolution != null) {
-            resolution.getLevels().visitEntries((entry, winner) ->
-                    entries.add(new LevelEntry(entry.section(), entry.name(), entry.level(), requireNonNull(findEvent(winner)))));
+            resolution
+                    .getLevels()
+                    .visitEntries((entry, winner) -> entries.add(new LevelEntry(
+                            entry.section(), entry.name(), entry.level(), requireNonNull(findEvent(winner)))));
         }
         return entries;
     }
 
     /** Returns whether {@link #listLevelEntries} is the same for {@code other}, a state of the same graph. */
     public boolean hasSameLevels(RoomState other) {
-        return resolution == null || other.resolution == null
+        return (resolution == null || other.resolution == null)
                 ? listLevelEntries().equals(other.listLevelEntries())
                 : resolution.getLevels().hasSameWinners(other.resolution.getLevels());
     }
@@ -241,7 +244,8 @@ public final class RoomState {
                 newSize,
                 indexes,
                 graph.isRanked() ? authChain : graph.updateAuthChain(authChain, indexes, added, removed),
-                marks, resolution);
+                marks,
+                resolution);
     }
 
     RoomState replaceMarks(EventMarks newMarks) {

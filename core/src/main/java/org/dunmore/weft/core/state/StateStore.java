@@ -1,6 +1,5 @@
 package org.dunmore.weft.core.state;
 
-import org.dunmore.weft.core.event.EventBody;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -13,6 +12,7 @@ import java.util.function.IntPredicate;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package org.dunmore.weft.core.view;
 
-import org.dunmore.weft.core.register.RightCheck;
-import org.dunmore.weft.core.auth.RoomVersion;
-import org.dunmore.weft.core.state.StateGraph;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,11 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.register.RightCheck;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the ban, kick or demotion that an event ignores. */
@@ -62,7 +62,10 @@ final class Evasions {
         RightCheck check = views.getView(room).getRevocations().createRightCheck(event);
         if (check != null) {
             StateGraph graph = room.getStateGraph();
-            int index = check.findRevocation(event.getType(), event.isState(), other -> moderatorFilter.test(graph.getEvent(other).getSender()));
+            int index = check.findRevocation(
+                    event.getType(),
+                    event.isState(),
+                    other -> moderatorFilter.test(graph.getEvent(other).getSender()));
             return index < 0 ? null : graph.getEvent(index);
         }
         if (searchFrontier != room.getCurrentFrontier() || searches.size() == MAX_CACHED_SEARCHES) {
@@ -118,7 +121,9 @@ final class Evasions {
         if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        if (room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2 || right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)) {
+        if (room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2
+                || right.type().equals(EventTypes.MEMBER)
+                || right.isGrantedBy(state)) {
             return null;
         }
         StateEvent demotion = demotions.findDemotion(right);

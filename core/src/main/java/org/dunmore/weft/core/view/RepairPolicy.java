@@ -1,8 +1,8 @@
 package org.dunmore.weft.core.view;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import java.util.HashMap;
 import java.util.Map;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventBody;

@@ -1,6 +1,5 @@
 package org.dunmore.weft.core.view;
 
-import org.dunmore.weft.core.register.RightCheck;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.register.RightCheck;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,12 @@ public final class RightRevocations {
     /** Returns null in a version without registers. Otherwise the result replaces this class's rules, other than those for seals. */
     @Nullable
     RightCheck createRightCheck(StoredEvent event) {
-        return room.getStateGraph().createRightCheck(event.getFrontierBefore(), event.getSender(), room.getCurrentFrontier(), other -> ancestry.isInPast(room, event, other.getPosition()));
+        return room.getStateGraph()
+                .createRightCheck(
+                        event.getFrontierBefore(),
+                        event.getSender(),
+                        room.getCurrentFrontier(),
+                        other -> ancestry.isInPast(room, event, other.getPosition()));
     }
 
     Promotions getPromotions() {

@@ -2,28 +2,30 @@ package org.dunmore.weft.core.state;
 
 import static org.dunmore.weft.core.state.RegisterChange.USERS;
 import static org.dunmore.weft.core.state.RegisterChange.USERS_DEFAULT;
+
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import org.dunmore.weft.core.event.EventTypes;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RegisterChange.Kind;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
 
 /** The resolution of one frontier as docs/registers.md words it: from scratch, and without indexes. */
 final class ReferenceRegisters {
     private static final long INFINITE = Long.MAX_VALUE;
-    private static final Map<String, Long> RULE_VALUES = Map.of("public", 3L, "knock", 2L, "invite", 1L, "restricted", 1L, "private", 0L);
+    private static final Map<String, Long> RULE_VALUES =
+            Map.of("public", 3L, "knock", 2L, "invite", 1L, "restricted", 1L, "private", 0L);
     private static final Map<Kind, Map<String, Integer>> MEMBER_WRITES = Map.of(
             Kind.BAN, Map.of("presence", 0, "invitation", 0, "ban", 0),
             Kind.KICK, Map.of("presence", 0, "invitation", 0),
@@ -33,16 +35,26 @@ final class ReferenceRegisters {
             Kind.KNOCK, Map.of("invitation", 2),
             Kind.JOIN, Map.of("presence", 1, "ban", 2),
             Kind.PROFILE, Map.of("profile", 0));
-    private static final Comparator<Operation> ORDER =
-            Comparator.<Operation>comparingInt(operation -> operation.depth).thenComparing(operation -> operation.node.event().id());
+    private static final Comparator<Operation> ORDER = Comparator.<Operation>comparingInt(operation -> operation.depth)
+            .thenComparing(operation -> operation.node.event().id());
 
     private final List<Operation> operations;
     private final Map<Operation, Status> statuses = new IdentityHashMap<>();
     private final Map<String, Operation> winners = new HashMap<>();
 
-    private enum Status { VALID, CANCELED, OVERRIDDEN }
+    private enum Status {
+        VALID,
+        CANCELED,
+        OVERRIDDEN
+    }
 
-    private enum Purpose { SENDER, QUEUE, TARGET, REQUIRED, OLD_VALUE }
+    private enum Purpose {
+        SENDER,
+        QUEUE,
+        TARGET,
+        REQUIRED,
+        OLD_VALUE
+    }
 
     private record Item(Operation operation, long level, boolean isConfirmation) {
         int getPhase() {
@@ -80,7 +92,11 @@ final class ReferenceRegisters {
             sender = change.sender();
             target = change.target();
             cited = before.winners;
-            depth = 1 + before.operations.stream().mapToInt(other -> other.depth).max().orElse(0);
+            depth = 1
+                    + before.operations.stream()
+                            .mapToInt(other -> other.depth)
+                            .max()
+                            .orElse(0);
             Operation defaultWrite = cited.get(USERS_DEFAULT);
             value = switch (change.value()) {
                 case Integer level -> level;
@@ -93,7 +109,9 @@ final class ReferenceRegisters {
                     yield kind == Kind.LEVEL && target.startsWith("@") && defaultWrite != null ? defaultWrite.value : 0;
                 }
             };
-            MEMBER_WRITES.getOrDefault(kind, Map.of()).forEach((name, written) -> writes.put(name + target, (long) written));
+            MEMBER_WRITES
+                    .getOrDefault(kind, Map.of())
+                    .forEach((name, written) -> writes.put(name + target, (long) written));
             if (writes.isEmpty()) {
                 writes.put(target, kind == Kind.THRESHOLD ? -value : value);
             }
@@ -102,7 +120,9 @@ final class ReferenceRegisters {
             initialLevel = creators.contains(sender) ? INFINITE : levelWrite == null ? 0 : levelWrite.value;
             Operation presence = cited.get("presence" + sender);
             senderJoin = Set.of(Kind.CREATE, Kind.JOIN, Kind.KNOCK, Kind.LEAVE).contains(kind) ? null : presence;
-            isLate = (kind == Kind.JOIN && hasKind(presence, Kind.KICK, Kind.BAN) && !hasKind(cited.get("invitation" + sender), Kind.INVITE))
+            isLate = (kind == Kind.JOIN
+                            && hasKind(presence, Kind.KICK, Kind.BAN)
+                            && !hasKind(cited.get("invitation" + sender), Kind.INVITE))
                     || (senderJoin != null && senderJoin.isLate && senderJoin.initialLevel >= initialLevel)
                     || (initialLevel != INFINITE && levelWrite != null && levelWrite.isLate);
         }
@@ -117,14 +137,18 @@ final class ReferenceRegisters {
 
         Operation findInLineage(String register, Predicate<Operation> condition) {
             return Stream.iterate(cited.get(register), Objects::nonNull, write -> write.cited.get(register))
-                    .filter(condition).findFirst().orElse(null);
+                    .filter(condition)
+                    .findFirst()
+                    .orElse(null);
         }
     }
 
     private ReferenceRegisters(List<Operation> operations) {
         this.operations = operations;
-        PriorityQueue<Item> queue = new PriorityQueue<>(Comparator.comparingLong(Item::level).reversed()
-                .thenComparingInt(Item::getPhase).thenComparing(Item::operation, ORDER));
+        PriorityQueue<Item> queue = new PriorityQueue<>(Comparator.comparingLong(Item::level)
+                .reversed()
+                .thenComparingInt(Item::getPhase)
+                .thenComparing(Item::operation, ORDER));
         for (Operation operation : operations) {
             queue.add(new Item(operation, operation.initialLevel, false));
             if (operation.kind == Kind.LEAVE) {
@@ -137,10 +161,12 @@ final class ReferenceRegisters {
                 examineItem(item, queue);
             }
         }
-        List<Operation> valid = operations.stream().filter(this::isValid).sorted(ORDER).toList();
+        List<Operation> valid =
+                operations.stream().filter(this::isValid).sorted(ORDER).toList();
         for (Operation write : valid) {
             write.writes.forEach((register, value) -> {
-                if (valid.stream().noneMatch(later -> later.writes.containsKey(register) && write.isAncestorOf(later))) {
+                if (valid.stream()
+                        .noneMatch(later -> later.writes.containsKey(register) && write.isAncestorOf(later))) {
                     winners.merge(register, write, (old, _) -> old.writes.get(register) < value ? old : write);
                 }
             });
@@ -152,11 +178,17 @@ final class ReferenceRegisters {
         List<Operation> all = new ArrayList<>();
         List<ReferenceRegisters> resolutions = new ArrayList<>();
         for (Node node : nodes) {
-            ReferenceRegisters before = new ReferenceRegisters(all.stream().filter(other -> node.past().get(other.node.index())).toList());
+            ReferenceRegisters before = new ReferenceRegisters(all.stream()
+                    .filter(other -> node.past().get(other.node.index()))
+                    .toList());
             resolutions.add(before);
             RegisterChange first = node.changes().getFirst();
             if (first.isEntry()) {
-                all.add(new Operation(node, new RegisterChange(first.sender(), Kind.SETTING, EventTypes.POWER_LEVELS, null), before, creators));
+                all.add(new Operation(
+                        node,
+                        new RegisterChange(first.sender(), Kind.SETTING, EventTypes.POWER_LEVELS, null),
+                        before,
+                        creators));
             }
             node.changes().forEach(change -> all.add(new Operation(node, change, before, creators)));
         }
@@ -172,16 +204,21 @@ final class ReferenceRegisters {
     List<Integer> listStateEvents() {
         return listIndexes(winners.values().stream()
                 .filter(winner -> !winner.change.isEntry())
-                .map(winner -> MEMBER_WRITES.containsKey(winner.kind) ? selectMemberEvent(winner.target) : winner).filter(Objects::nonNull));
+                .map(winner -> MEMBER_WRITES.containsKey(winner.kind) ? selectMemberEvent(winner.target) : winner)
+                .filter(Objects::nonNull));
     }
 
     Map<String, Integer> getEntryWinners() {
-        return winners.values().stream().filter(winner -> winner.change.isEntry())
+        return winners.values().stream()
+                .filter(winner -> winner.change.isEntry())
                 .collect(Collectors.toMap(winner -> winner.target, winner -> winner.node.index()));
     }
 
     private static List<Integer> listIndexes(Stream<Operation> selected) {
-        return selected.map(operation -> operation.node.index()).distinct().sorted().toList();
+        return selected.map(operation -> operation.node.index())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private Operation selectMemberEvent(String user) {
@@ -196,7 +233,10 @@ final class ReferenceRegisters {
         }
         return hasKind(invitation, Kind.INVITE, Kind.KNOCK)
                 ? invitation
-                : Stream.of(presence, invitation, ban).filter(winner -> hasKind(winner, Kind.LEAVE, Kind.KICK, Kind.UNBAN)).max(ORDER).orElse(null);
+                : Stream.of(presence, invitation, ban)
+                        .filter(winner -> hasKind(winner, Kind.LEAVE, Kind.KICK, Kind.UNBAN))
+                        .max(ORDER)
+                        .orElse(null);
     }
 
     private void examineItem(Item item, PriorityQueue<Item> queue) {
@@ -209,7 +249,10 @@ final class ReferenceRegisters {
         }
         statuses.put(operation, status);
         Operation join = operation.cited.get("presence" + operation.target);
-        if (status == Status.VALID && operation.kind == Kind.LEVEL && !operation.isNull() && hasKind(join, Kind.JOIN)
+        if (status == Status.VALID
+                && operation.kind == Kind.LEVEL
+                && !operation.isNull()
+                && hasKind(join, Kind.JOIN)
                 && (operation.value < item.level || item.getPhase() == 0)) {
             queue.add(new Item(join, operation.value, true));
         }
@@ -218,13 +261,15 @@ final class ReferenceRegisters {
     private Status checkOperation(Operation reader, long maxLevel) {
         if (reader.senderJoin != null
                 && (!isStanding(reader.senderJoin)
-                        || streamRivals(reader, "presence" + reader.sender, reader.senderJoin).anyMatch(rival -> rival.change.isRemoval()))) {
+                        || streamRivals(reader, "presence" + reader.sender, reader.senderJoin)
+                                .anyMatch(rival -> rival.change.isRemoval()))) {
             return Status.CANCELED;
         }
         long level = Math.min(maxLevel, readValue(reader, reader.sender, Purpose.SENDER));
         Predicate<String> reaches = entry -> level >= readValue(reader, entry, Purpose.REQUIRED);
         Predicate<String> exceeds = entry -> level > readValue(reader, entry, Purpose.TARGET);
-        boolean mayEdit = reader.change.isEntry() && reaches.test("events/" + EventTypes.POWER_LEVELS) && level >= reader.value;
+        boolean mayEdit =
+                reader.change.isEntry() && reaches.test("events/" + EventTypes.POWER_LEVELS) && level >= reader.value;
         boolean passes = switch (reader.kind) {
             case CREATE, PROFILE, LEAVE -> true;
             case JOIN -> reader.cited.size() == 1 || permitsJoin(reader);
@@ -233,16 +278,23 @@ final class ReferenceRegisters {
             case KICK -> reaches.test("kick") && exceeds.test(reader.target);
             case BAN -> reaches.test("ban") && exceeds.test(reader.target);
             case UNBAN -> reaches.test("ban") && reaches.test("kick") && exceeds.test(reader.target);
-            case SEAL -> reaches.test("ban") && streamSealedEntries(reader.target).allMatch(exceeds);
+            case SEAL ->
+                reaches.test("ban") && streamSealedEntries(reader.target).allMatch(exceeds);
             case SETTING, JOIN_RULE -> reaches.test("events/" + reader.target);
             case THRESHOLD -> mayEdit && level >= readValue(reader, reader.target, Purpose.OLD_VALUE);
-            case LEVEL -> mayEdit && !(reader.isNull() && reader.target.startsWith("@") && level < readValue(reader, USERS_DEFAULT, Purpose.TARGET));
+            case LEVEL ->
+                mayEdit
+                        && !(reader.isNull()
+                                && reader.target.startsWith("@")
+                                && level < readValue(reader, USERS_DEFAULT, Purpose.TARGET));
         };
         if (!passes || reader.kind != Kind.LEVEL || reader.target.equals(reader.sender)) {
             return passes ? Status.VALID : Status.CANCELED;
         }
         long targetLevel = readValue(reader, reader.target, Purpose.TARGET);
-        return targetLevel < level || (targetLevel == level && reader.value == level && !reader.isNull()) ? Status.VALID : Status.OVERRIDDEN;
+        return targetLevel < level || (targetLevel == level && reader.value == level && !reader.isNull())
+                ? Status.VALID
+                : Status.OVERRIDDEN;
     }
 
     private static Stream<String> streamSealedEntries(String stateKey) {
@@ -256,21 +308,32 @@ final class ReferenceRegisters {
         return isUnbanned(join)
                 && (hasJoinRule(join, 3)
                         || (hasJoinRule(join, 1)
-                                && admitsReader(join, "invitation" + join.sender, write -> hasKind(write, Kind.INVITE), rival -> rival.change.isRemoval())))
+                                && admitsReader(
+                                        join,
+                                        "invitation" + join.sender,
+                                        write -> hasKind(write, Kind.INVITE),
+                                        rival -> rival.change.isRemoval())))
                 && streamRivals(join, "presence" + join.sender, join).noneMatch(rival -> rival.change.isRemoval());
     }
 
     private boolean isUnbanned(Operation reader) {
-        return admitsReader(reader, "ban" + reader.target, write -> !hasKind(write, Kind.BAN), rival -> rival.kind == Kind.BAN);
+        return admitsReader(
+                reader, "ban" + reader.target, write -> !hasKind(write, Kind.BAN), rival -> rival.kind == Kind.BAN);
     }
 
     private boolean hasJoinRule(Operation reader, int minValue) {
-        return admitsReader(reader, EventTypes.JOIN_RULES, write -> (write == null ? 1 : write.value) >= minValue, rival -> rival.value < minValue);
+        return admitsReader(
+                reader,
+                EventTypes.JOIN_RULES,
+                write -> (write == null ? 1 : write.value) >= minValue,
+                rival -> rival.value < minValue);
     }
 
     /** {@code isPermissive} gets null if there is no base. */
-    private boolean admitsReader(Operation reader, String register, Predicate<Operation> isPermissive, Predicate<Operation> excludes) {
-        Operation base = reader.findInLineage(register, write -> isValid(write) || (isPermissive.test(write) && isStanding(write)));
+    private boolean admitsReader(
+            Operation reader, String register, Predicate<Operation> isPermissive, Predicate<Operation> excludes) {
+        Operation base = reader.findInLineage(
+                register, write -> isValid(write) || (isPermissive.test(write) && isStanding(write)));
         return isPermissive.test(base) && streamRivals(reader, register, base).noneMatch(excludes);
     }
 
@@ -284,18 +347,24 @@ final class ReferenceRegisters {
 
     private LongStream streamReading(Operation reader, String entry, Purpose purpose) {
         boolean acceptsOverridden = purpose == Purpose.SENDER || purpose == Purpose.QUEUE;
-        Operation base = reader.findInLineage(entry, write ->
-                statuses.get(write) != Status.CANCELED && (acceptsOverridden || statuses.get(write) != Status.OVERRIDDEN));
+        Operation base = reader.findInLineage(
+                entry,
+                write -> statuses.get(write) != Status.CANCELED
+                        && (acceptsOverridden || statuses.get(write) != Status.OVERRIDDEN));
         return Stream.concat(
-                        Stream.of(base).filter(_ -> base == null || purpose == Purpose.QUEUE || statuses.containsKey(base)),
-                        streamRivals(reader, entry, base).filter(rival -> purpose != Purpose.TARGET || !rival.sender.equals(entry)))
+                        Stream.of(base)
+                                .filter(_ -> base == null || purpose == Purpose.QUEUE || statuses.containsKey(base)),
+                        streamRivals(reader, entry, base)
+                                .filter(rival -> purpose != Purpose.TARGET || !rival.sender.equals(entry)))
                 .flatMapToLong(write -> {
                     if (write != null && !write.isNull()) {
                         return LongStream.of(write.value);
                     } else if (entry.startsWith("@")) {
                         return streamReading(reader, USERS_DEFAULT, purpose);
                     } else if (entry.contains("/")) {
-                        return purpose == Purpose.REQUIRED ? streamReading(reader, "state_default", purpose) : LongStream.empty();
+                        return purpose == Purpose.REQUIRED
+                                ? streamReading(reader, "state_default", purpose)
+                                : LongStream.empty();
                     }
                     return LongStream.of(getDefault(entry));
                 });
@@ -304,11 +373,14 @@ final class ReferenceRegisters {
     private Stream<Operation> streamRivals(Operation reader, String register, Operation base) {
         return operations.stream()
                 .filter(write -> write.writes.containsKey(register) && isValid(write))
-                .filter(write -> write.node.isConcurrentWith(reader.node) || (write.isAncestorOf(reader) && (base == null || base.isAncestorOf(write))));
+                .filter(write -> write.node.isConcurrentWith(reader.node)
+                        || (write.isAncestorOf(reader) && (base == null || base.isAncestorOf(write))));
     }
 
     private boolean isStanding(Operation operation) {
-        return statuses.containsKey(operation) ? isValid(operation) : checkOperation(operation, operation.initialLevel) == Status.VALID;
+        return statuses.containsKey(operation)
+                ? isValid(operation)
+                : checkOperation(operation, operation.initialLevel) == Status.VALID;
     }
 
     private boolean isValid(Operation operation) {

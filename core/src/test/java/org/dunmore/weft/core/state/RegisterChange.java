@@ -1,12 +1,13 @@
 package org.dunmore.weft.core.state;
 
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventTypes;
 import java.util.List;
 import java.util.Locale;
-import org.dunmore.weft.core.auth.Membership;
-import tools.jackson.databind.node.ObjectNode;
 import java.util.Objects;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * A state change of the tests of {@code RoomVersion.WEFT_2}.
  *
@@ -22,11 +23,25 @@ record RegisterChange(String sender, Kind kind, String target, Object value) {
     static final String SECOND_MODERATOR = "@second:f";
     static final String MEMBER = "@member:f";
     static final String BYSTANDER = "@bystander:g";
-    static final List<String> USERS = List.of(CREATOR, ADMIN, PEER, DEPUTY, MODERATOR, SECOND_MODERATOR, MEMBER, BYSTANDER);
+    static final List<String> USERS =
+            List.of(CREATOR, ADMIN, PEER, DEPUTY, MODERATOR, SECOND_MODERATOR, MEMBER, BYSTANDER);
     static final String USERS_DEFAULT = "users_default";
 
     enum Kind {
-        CREATE, JOIN, PROFILE, LEAVE, KNOCK, INVITE, KICK, BAN, UNBAN, SEAL, LEVEL, THRESHOLD, JOIN_RULE, SETTING
+        CREATE,
+        JOIN,
+        PROFILE,
+        LEAVE,
+        KNOCK,
+        INVITE,
+        KICK,
+        BAN,
+        UNBAN,
+        SEAL,
+        LEVEL,
+        THRESHOLD,
+        JOIN_RULE,
+        SETTING
     }
 
     static RegisterChange joinRoom(String user) {
@@ -90,7 +105,8 @@ record RegisterChange(String sender, Kind kind, String target, Object value) {
     boolean matchesState(RoomState before) {
         return switch (kind) {
             case JOIN, PROFILE -> (before.getMembership(target) == Membership.JOIN) == (kind == Kind.PROFILE);
-            case KICK, UNBAN -> !sender.equals(target) && (before.getMembership(target) == Membership.BAN) == (kind == Kind.UNBAN);
+            case KICK, UNBAN ->
+                !sender.equals(target) && (before.getMembership(target) == Membership.BAN) == (kind == Kind.UNBAN);
             default -> true;
         };
     }

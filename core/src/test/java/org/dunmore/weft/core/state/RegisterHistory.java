@@ -1,44 +1,46 @@
 package org.dunmore.weft.core.state;
 
-import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.core.state.RegisterChange.ADMIN;
-import static org.dunmore.weft.core.state.RegisterChange.PEER;
-import static org.dunmore.weft.core.state.RegisterChange.DEPUTY;
-import static org.dunmore.weft.core.state.RegisterChange.MODERATOR;
-import static org.dunmore.weft.core.state.RegisterChange.SECOND_MODERATOR;
-import static org.dunmore.weft.core.state.RegisterChange.MEMBER;
 import static org.dunmore.weft.core.state.RegisterChange.BYSTANDER;
+import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
+import static org.dunmore.weft.core.state.RegisterChange.DEPUTY;
+import static org.dunmore.weft.core.state.RegisterChange.MEMBER;
+import static org.dunmore.weft.core.state.RegisterChange.MODERATOR;
+import static org.dunmore.weft.core.state.RegisterChange.PEER;
+import static org.dunmore.weft.core.state.RegisterChange.SECOND_MODERATOR;
 import static org.dunmore.weft.core.state.RegisterChange.USERS;
 import static org.dunmore.weft.core.state.RegisterChange.USERS_DEFAULT;
-import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
-import static org.dunmore.weft.core.state.RegisterChange.setProfile;
-import static org.dunmore.weft.core.state.RegisterChange.leaveRoom;
-import static org.dunmore.weft.core.state.RegisterChange.knockOnRoom;
-import static org.dunmore.weft.core.state.RegisterChange.inviteUser;
-import static org.dunmore.weft.core.state.RegisterChange.kickUser;
 import static org.dunmore.weft.core.state.RegisterChange.banUser;
-import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
-import static org.dunmore.weft.core.state.RegisterChange.setSeal;
-import static org.dunmore.weft.core.state.RegisterChange.setLevel;
+import static org.dunmore.weft.core.state.RegisterChange.inviteUser;
+import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
+import static org.dunmore.weft.core.state.RegisterChange.kickUser;
+import static org.dunmore.weft.core.state.RegisterChange.knockOnRoom;
+import static org.dunmore.weft.core.state.RegisterChange.leaveRoom;
 import static org.dunmore.weft.core.state.RegisterChange.setJoinRule;
+import static org.dunmore.weft.core.state.RegisterChange.setLevel;
+import static org.dunmore.weft.core.state.RegisterChange.setProfile;
+import static org.dunmore.weft.core.state.RegisterChange.setSeal;
 import static org.dunmore.weft.core.state.RegisterChange.setTopic;
+import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.codec.Json;
-import java.util.List;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.store.MemoryStore;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.function.Predicate;
-import org.dunmore.weft.core.auth.RoomVersion;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A room with named users, whose events are appended to any frontier, by hand or at random. Event IDs are random. */
 final class RegisterHistory {
     static final int REJECTED = -1;
@@ -46,7 +48,12 @@ final class RegisterHistory {
     private static final List<Integer> LEVELS = List.of(0, 10, 50, 50, 75, 100);
     private static final List<String> THRESHOLDS = List.of("ban", "kick", "invite", "state_default", "redact");
     private static final List<String> RARE_ENTRIES = List.of(
-            "events/m.room.topic", "events/m.room.power_levels", "events/m.room.join_rules", "notifications/room", "ban", USERS_DEFAULT);
+            "events/m.room.topic",
+            "events/m.room.power_levels",
+            "events/m.room.join_rules",
+            "notifications/room",
+            "ban",
+            USERS_DEFAULT);
     private static final int ROOT_EVENT_COUNT = 3;
 
     final RoomVersion version;
@@ -76,12 +83,18 @@ final class RegisterHistory {
         random = new SplittableRandom(seed);
         ObjectNode content = Json.MAPPER.createObjectNode().put("room_version", version.getIdentifier());
         Arrays.stream(additionalCreators).forEach(content.putArray("additional_creators")::add);
-        appendAfterAll(new RegisterChange(CREATOR, RegisterChange.Kind.CREATE, EventTypes.CREATE, content), joinRoom(CREATOR));
-        tryAppend(frontier, Stream.of(
-                        setLevel(CREATOR, ADMIN, 100), setLevel(CREATOR, PEER, 100), setLevel(CREATOR, DEPUTY, 75),
-                        setLevel(CREATOR, MODERATOR, 50), setLevel(CREATOR, SECOND_MODERATOR, 50))
-                .filter(change -> !List.of(additionalCreators).contains(change.target()))
-                .toList());
+        appendAfterAll(
+                new RegisterChange(CREATOR, RegisterChange.Kind.CREATE, EventTypes.CREATE, content), joinRoom(CREATOR));
+        tryAppend(
+                frontier,
+                Stream.of(
+                                setLevel(CREATOR, ADMIN, 100),
+                                setLevel(CREATOR, PEER, 100),
+                                setLevel(CREATOR, DEPUTY, 75),
+                                setLevel(CREATOR, MODERATOR, 50),
+                                setLevel(CREATOR, SECOND_MODERATOR, 50))
+                        .filter(change -> !List.of(additionalCreators).contains(change.target()))
+                        .toList());
     }
 
     /** Sets the join rule, and lets the users that {@code isMember} accepts join. Returns the frontier. */
@@ -128,7 +141,9 @@ final class RegisterHistory {
         EventBody body = null;
         for (RegisterChange change : changes) {
             if (!change.matchesState(state)
-                    || (change.isEntry() && String.valueOf(change.getSection(levels).get(change.getEntryName())).equals(String.valueOf(change.value())))) {
+                    || (change.isEntry()
+                            && String.valueOf(change.getSection(levels).get(change.getEntryName()))
+                                    .equals(String.valueOf(change.value())))) {
                 return REJECTED;
             }
             body = change.createBody(content);
@@ -183,7 +198,9 @@ final class RegisterHistory {
 
     /** Tries a random change after one or two random events. */
     int appendRandomFork(String sender) {
-        int[] parents = random.ints(1 + random.nextInt(2), ROOT_EVENT_COUNT, nodes.size()).map(FrontierTable::getSingleton).toArray();
+        int[] parents = random.ints(1 + random.nextInt(2), ROOT_EVENT_COUNT, nodes.size())
+                .map(FrontierTable::getSingleton)
+                .toArray();
         return appendRandomEvent(mergeFrontiers(parents), sender);
     }
 
@@ -201,22 +218,24 @@ final class RegisterHistory {
             return drawRareChanges(sender, target);
         }
         boolean isBanned = state.getMembership(target) == Membership.BAN;
-        return List.of(switch (random.nextInt(20)) {
-            case 0, 1 -> banUser(sender, target);
-            case 2, 3, 4 -> isBanned ? unbanUser(sender, target) : kickUser(sender, target);
-            case 5, 6, 7 -> isBanned ? unbanUser(sender, target) : inviteUser(sender, target);
-            case 8 -> setTopic(sender);
-            case 9 -> setJoinRule(sender, random.nextBoolean() ? "public" : "invite");
-            case 10 -> setLevel(sender, drawElement(THRESHOLDS), drawElement(LEVELS));
-            case 11 -> setSeal(sender, "user:" + drawElement(List.of(MEMBER, BYSTANDER)), random.nextBoolean());
-            case 12 -> sender.equals(CREATOR) ? setProfile(sender) : leaveRoom(sender);
-            case 13 -> setProfile(sender);
-            default -> setLevel(sender, random.nextInt(12) == 0 ? USERS_DEFAULT : target, drawElement(LEVELS));
-        });
+        return List.of(
+                switch (random.nextInt(20)) {
+                    case 0, 1 -> banUser(sender, target);
+                    case 2, 3, 4 -> isBanned ? unbanUser(sender, target) : kickUser(sender, target);
+                    case 5, 6, 7 -> isBanned ? unbanUser(sender, target) : inviteUser(sender, target);
+                    case 8 -> setTopic(sender);
+                    case 9 -> setJoinRule(sender, random.nextBoolean() ? "public" : "invite");
+                    case 10 -> setLevel(sender, drawElement(THRESHOLDS), drawElement(LEVELS));
+                    case 11 -> setSeal(sender, "user:" + drawElement(List.of(MEMBER, BYSTANDER)), random.nextBoolean());
+                    case 12 -> sender.equals(CREATOR) ? setProfile(sender) : leaveRoom(sender);
+                    case 13 -> setProfile(sender);
+                    default -> setLevel(sender, random.nextInt(12) == 0 ? USERS_DEFAULT : target, drawElement(LEVELS));
+                });
     }
 
     private List<RegisterChange> drawRareChanges(String sender, String target) {
-        RegisterChange entryChange = setLevel(sender, drawElement(RARE_ENTRIES), random.nextBoolean() ? drawElement(LEVELS) : null);
+        RegisterChange entryChange =
+                setLevel(sender, drawElement(RARE_ENTRIES), random.nextBoolean() ? drawElement(LEVELS) : null);
         return switch (random.nextInt(5)) {
             case 0 -> List.of(setJoinRule(sender, drawElement(List.of("knock", "knock", "private", "restricted"))));
             case 1 -> List.of(setSeal(sender, "server:" + Identifiers.getServerName(target), random.nextBoolean()));
@@ -237,7 +256,8 @@ final class RegisterHistory {
         }
         ObjectNode levels = Json.MAPPER.createObjectNode();
         for (LevelEntry entry : state.listLevelEntries()) {
-            (entry.section().isEmpty() ? levels : levels.withObjectProperty(entry.section())).put(entry.name(), entry.level());
+            (entry.section().isEmpty() ? levels : levels.withObjectProperty(entry.section()))
+                    .put(entry.name(), entry.level());
         }
         return levels;
     }
@@ -249,12 +269,14 @@ final class RegisterHistory {
         for (Node node : nodes) {
             BitSet parents = (BitSet) node.past.clone();
             node.past.stream().forEach(index -> parents.andNot(nodes.get(index).past));
-            text.append("%n%d after %s: %s%s".formatted(node.index, parents, node.changes, isCanceled(node) ? " (canceled)" : ""));
+            text.append("%n%d after %s: %s%s"
+                    .formatted(node.index, parents, node.changes, isCanceled(node) ? " (canceled)" : ""));
         }
         return text.toString();
     }
 
     boolean isCanceled(Node node) {
-        return getState().isCanceled(graph.getEvent(node.index)) || getState().marks.canceled().contains(node.index);
+        return getState().isCanceled(graph.getEvent(node.index))
+                || getState().marks.canceled().contains(node.index);
     }
 }

@@ -1,19 +1,20 @@
 package org.dunmore.weft.core.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
 import static org.dunmore.weft.core.state.RegisterChange.PEER;
+
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import org.dunmore.weft.core.event.Event;
 import java.util.List;
 import java.util.Map;
-import org.dunmore.weft.core.store.MemoryStore;
-import org.dunmore.weft.core.auth.RoomVersion;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.api.Test;
 
 /** Compares the incremental resolution with {@link ReferenceRegisters}. The property {@code weft.seeds} scales the run. */
 class RegisterReferenceTest {
@@ -28,10 +29,13 @@ class RegisterReferenceTest {
 
     private static void compareWithReference(int seed, int stepCount) {
         boolean hasTwoCreators = seed % 5 == 1;
-        RegisterHistory history = hasTwoCreators ? new RegisterHistory(RoomVersion.WEFT_2, seed, PEER) : new RegisterHistory(RoomVersion.WEFT_2, seed);
+        RegisterHistory history = hasTwoCreators
+                ? new RegisterHistory(RoomVersion.WEFT_2, seed, PEER)
+                : new RegisterHistory(RoomVersion.WEFT_2, seed);
         history.hasRareChanges = seed % 3 > 0;
         history.appendRandomSplit(stepCount, seed % 4 < 3);
-        List<ReferenceRegisters> expected = ReferenceRegisters.resolveHistory(history.nodes, hasTwoCreators ? Set.of(CREATOR, PEER) : Set.of(CREATOR));
+        List<ReferenceRegisters> expected = ReferenceRegisters.resolveHistory(
+                history.nodes, hasTwoCreators ? Set.of(CREATOR, PEER) : Set.of(CREATOR));
         assertState(history.graph, history.frontier, expected.getLast(), seed);
 
         // Another server gets the events in another order, some of them erased, with rollbacks and restarts.
@@ -42,16 +46,27 @@ class RegisterReferenceTest {
         List<Node> remaining = new ArrayList<>(history.nodes);
         Collections.shuffle(remaining, history.random);
         while (!remaining.isEmpty()) {
-            Node node = remaining.stream().filter(other -> other.past().stream().allMatch(index -> frontiersAfter[index] != 0)).findFirst().orElseThrow();
-            int[] parents = node.past().stream().map(index -> frontiersAfter[index]).toArray();
+            Node node = remaining.stream()
+                    .filter(other -> other.past().stream().allMatch(index -> frontiersAfter[index] != 0))
+                    .findFirst()
+                    .orElseThrow();
+            int[] parents =
+                    node.past().stream().map(index -> frontiersAfter[index]).toArray();
             int before = graph.mergeFrontiers(parents, parents.length);
             assertState(graph, before, expected.get(node.index()), seed);
             Event event = node.index() % 4 == 1
-                    ? TestEvents.createEvent(node.event().id().getLeadingWord(), false, 0, node.event().body().eraseContent(null))
+                    ? TestEvents.createEvent(
+                            node.event().id().getLeadingWord(),
+                            false,
+                            0,
+                            node.event().body().eraseContent(null))
                     : node.event();
             assertThat(graph.findViolation(before, event)).isNull();
             int after = graph.addStateEvent(before, event, node.index());
-            assertThat(graph.getStateEvent(after, event.body().type(), event.body().stateKey()).getId()).isEqualTo(event.id());
+            assertThat(graph.getStateEvent(
+                                    after, event.body().type(), event.body().stateKey())
+                            .getId())
+                    .isEqualTo(event.id());
             int merged = graph.mergeFrontiers(new int[] {current, after}, 2);
             var _ = graph.prepareState(merged, history.random.nextInt(100));
             if (history.random.nextInt(8) == 0) {
@@ -66,16 +81,25 @@ class RegisterReferenceTest {
         }
         assertState(graph, current, expected.getLast(), seed);
         assertState(new StateGraph(store, 1), current, expected.getLast(), seed);
-        assertThat(graph.getState(current).computeDigest()).isEqualTo(history.getState().computeDigest());
+        assertThat(graph.getState(current).computeDigest())
+                .isEqualTo(history.getState().computeDigest());
     }
 
     private static void assertState(StateGraph graph, int frontier, ReferenceRegisters expected, int seed) {
         RoomState state = graph.getState(frontier);
-        assertThat(listPositions(state.listNewlyCanceled(RoomState.EMPTY))).as("canceled events, seed %d", seed).isEqualTo(expected.listCanceledEvents());
-        assertThat(listPositions(state.listEvents(_ -> true))).as("state, seed %d", seed).isEqualTo(expected.listStateEvents());
-        Map<String, Integer> entryWinners = state.listLevelEntries().stream().collect(Collectors.toMap(
-                entry -> (entry.section().isEmpty() || entry.section().equals("users") ? "" : entry.section() + "/") + entry.name(),
-                entry -> entry.winner().getPosition()));
+        assertThat(listPositions(state.listNewlyCanceled(RoomState.EMPTY)))
+                .as("canceled events, seed %d", seed)
+                .isEqualTo(expected.listCanceledEvents());
+        assertThat(listPositions(state.listEvents(_ -> true)))
+                .as("state, seed %d", seed)
+                .isEqualTo(expected.listStateEvents());
+        Map<String, Integer> entryWinners = state.listLevelEntries().stream()
+                .collect(Collectors.toMap(
+                        entry -> (entry.section().isEmpty() || entry.section().equals("users")
+                                        ? ""
+                                        : entry.section() + "/")
+                                + entry.name(),
+                        entry -> entry.winner().getPosition()));
         assertThat(entryWinners).as("levels, seed %d", seed).isEqualTo(expected.getEntryWinners());
     }
 
