@@ -55,7 +55,10 @@ public final class RegisterLevels implements Levels {
         IntArrayList weightChanges = new IntArrayList(0);
         newWinners.visitDifferences(
                 winners,
-                (subject, oldWinner, newWinner) -> weightChanges.add(getWeightChange(graph.subjects.getName(subject), operations.hasLevel(newWinner), operations.hasLevel(oldWinner))));
+                (subject, oldWinner, newWinner) -> weightChanges.add(getWeightChange(
+                        graph.subjects.getName(subject),
+                        operations.hasLevel(newWinner),
+                        operations.hasLevel(oldWinner))));
         return weightChanges.isEmpty()
                 ? this
                 : new RegisterLevels(
@@ -199,7 +202,7 @@ public final class RegisterLevels implements Levels {
 
     private static int getWeightChange(String name, boolean isListed, boolean wasListed) {
         int entryWeight = ENTRY_WEIGHT + name.getBytes(UTF_8).length;
-return (isListed ? entryWeight : 0) - (wasListed ? entryWeight : 0);
+        return (isListed ? entryWeight : 0) - (wasListed ? entryWeight : 0);
     }
 
     private static long getAbsentValue(int subject) {

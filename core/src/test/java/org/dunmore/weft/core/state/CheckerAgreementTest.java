@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Compares the ranked replay with the checker's, which was written from docs/resolution.md alone. */
+/** Compares the resolutions with the checker's, which were written from docs/resolution.md and docs/registers.md alone. */
 class CheckerAgreementTest {
     private static final int GRAPH_COUNT = 200;
 
@@ -35,6 +35,11 @@ class CheckerAgreementTest {
     @Test
     void agreesOnSplitsThatCancelADeputy(@TempDir Path directory) throws IOException, InterruptedException {
         assertAgreement(directory, RandomGraphExport::exportDeputySplit);
+    }
+
+    @Test
+    void agreesOnRegisters(@TempDir Path directory) throws IOException, InterruptedException {
+        assertAgreement(directory, RandomGraphExport::exportRegisterHistory);
     }
 
     private static void assertAgreement(Path directory, IntFunction<ObjectNode> exporter)

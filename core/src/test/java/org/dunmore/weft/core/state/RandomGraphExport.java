@@ -12,13 +12,14 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Prints a {@link RandomHistory} of a ranked room for each seed from the first argument to below the second, one JSON line
  * each, for a comparison with the checker. An event names other events by their positions in {@code events}.
+ * With the third argument {@code registers}, it prints a {@link RegisterHistory} instead.
  */
 public final class RandomGraphExport {
     private RandomGraphExport() {}
 
     public static void main(String[] arguments) {
         for (int seed = Integer.parseInt(arguments[0]); seed < Integer.parseInt(arguments[1]); seed++) {
-            System.out.println(exportGraph(seed));
+            System.out.println(arguments.length > 2 ? exportRegisterHistory(seed) : exportGraph(seed));
         }
     }
 
@@ -66,6 +67,16 @@ public final class RandomGraphExport {
         return exportStateGraph(seed, room.graph, room.bodies);
     }
 
+    /** The last event follows all others, so that the whole history is resolved. */
+    static ObjectNode exportRegisterHistory(int seed) {
+        RegisterHistory history = RegisterHistory.createMixedHistory(seed, 120);
+        history.appendAfterAll(RegisterChange.setTopic(RegisterChange.CREATOR));
+        return exportStateGraph(
+                seed,
+                history.graph,
+                history.nodes.stream().map(node -> node.event().body()).toList());
+    }
+
     private static ObjectNode exportStateGraph(int seed, StateGraph stateGraph, List<EventBody> bodies) {
         ObjectNode graph = Json.MAPPER.createObjectNode().put("seed", seed);
         ArrayNode events = graph.putArray("events");
@@ -85,7 +96,11 @@ public final class RandomGraphExport {
                     .filter(other -> stateGraph.includesEvent(event.getFrontierBefore(), stateGraph.getEvent(other)))
                     .forEach(line.putArray("cited")::add);
             before.eventIndexes.toList().intStream().forEach(line.putArray("state_before")::add);
-            before.marks.canceled().toList().intStream().forEach(line.putArray("canceled_before")::add);
+            if (stateGraph.getRoomVersion() == RoomVersion.WEFT_2) {
+                line.set("levels_before", RegisterHistory.createLevelsDocument(before));
+            } else {
+                before.marks.canceled().toList().intStream().forEach(line.putArray("canceled_before")::add);
+            }
         }
         return graph;
     }

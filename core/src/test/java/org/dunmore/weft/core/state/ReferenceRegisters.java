@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +38,7 @@ final class ReferenceRegisters {
             .thenComparing(operation -> operation.node.event().id());
 
     private final List<Operation> operations;
-    private final Map<Operation, Status> statuses = new IdentityHashMap<>();
+    private final Map<Operation, Status> statuses = new HashMap<>();
     private final Map<String, Operation> winners = new HashMap<>();
 
     private enum Status {

@@ -97,6 +97,16 @@ final class RegisterHistory {
                         .toList());
     }
 
+    /** Returns a random history in which any kind of change can occur. */
+    static RegisterHistory createMixedHistory(int seed, int stepCount) {
+        RegisterHistory history = seed % 5 == 1
+                ? new RegisterHistory(RoomVersion.WEFT_2, seed, PEER)
+                : new RegisterHistory(RoomVersion.WEFT_2, seed);
+        history.hasRareChanges = seed % 3 > 0;
+        history.appendRandomSplit(stepCount, seed % 4 < 3);
+        return history;
+    }
+
     /** Sets the join rule, and lets the users that {@code isMember} accepts join. Returns the frontier. */
     int admitUsers(String joinRule, Predicate<String> isMember) {
         appendAfterAll(setJoinRule(CREATOR, joinRule));
@@ -254,8 +264,14 @@ final class RegisterHistory {
         if (version != RoomVersion.WEFT_2 && levelsEvent != null) {
             return Json.parseObject(nodes.get(levelsEvent.index).event.body().content());
         }
+        return createLevelsDocument(state);
+    }
+
+    static ObjectNode createLevelsDocument(RoomState state) {
         ObjectNode levels = Json.MAPPER.createObjectNode();
-        for (LevelEntry entry : state.listLevelEntries()) {
+        for (LevelEntry entry : state.listLevelEntries().stream()
+                .filter(listed -> listed.level() != null)
+                .toList()) {
             (entry.section().isEmpty() ? levels : levels.withObjectProperty(entry.section()))
                     .put(entry.name(), entry.level());
         }

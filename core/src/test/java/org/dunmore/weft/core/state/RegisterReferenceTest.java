@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
 import org.dunmore.weft.core.store.MemoryStore;
@@ -28,12 +27,8 @@ class RegisterReferenceTest {
     }
 
     private static void compareWithReference(int seed, int stepCount) {
-        boolean hasTwoCreators = seed % 5 == 1;
-        RegisterHistory history = hasTwoCreators
-                ? new RegisterHistory(RoomVersion.WEFT_2, seed, PEER)
-                : new RegisterHistory(RoomVersion.WEFT_2, seed);
-        history.hasRareChanges = seed % 3 > 0;
-        history.appendRandomSplit(stepCount, seed % 4 < 3);
+        RegisterHistory history = RegisterHistory.createMixedHistory(seed, stepCount);
+        boolean hasTwoCreators = history.getState().getPowerLevels().isCreator(PEER);
         List<ReferenceRegisters> expected = ReferenceRegisters.resolveHistory(
                 history.nodes, hasTwoCreators ? Set.of(CREATOR, PEER) : Set.of(CREATOR));
         assertState(history.graph, history.frontier, expected.getLast(), seed);
