@@ -118,7 +118,9 @@ public enum Table {
     SEARCH_FILTERS(0x6C),
     OMITTED_EVENTS(0x70),
     ENDED_INVITES(0x71),
-    LOST_JOINS(0x76),
+    /** Data format 6 had such a row, with a value, only for a join that a restore had lost. */
+    USER_ROOMS(0x76, Kind.REPLICATED),
+    USER_ROOM_INDEXES(0xB0),
     REQUESTED_WITHDRAWALS(0x7B),
 
     // Server log: 0xA0-0xAF

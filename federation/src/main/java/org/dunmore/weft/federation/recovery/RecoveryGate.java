@@ -15,6 +15,9 @@ public interface RecoveryGate {
     /** Returns whether this server knows of a data loss and has not yet found {@code roomId} to be complete. */
     boolean isRecovering(RoomId roomId);
 
+    /** Returns whether a peer has proved that {@code roomId} has lost events, which have not all returned. */
+    boolean isIncomplete(RoomId roomId);
+
     /**
      * Returns whether another server may still return lost events of {@code roomId}, or of any room if it is null. This can
      * hold for days beside a server that is down, so only a denial may depend on it.

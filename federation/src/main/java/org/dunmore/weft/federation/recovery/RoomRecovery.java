@@ -15,6 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -220,6 +221,11 @@ public final class RoomRecovery implements RecoveryGate {
                 && (completeness.isUncompared(roomId)
                         || completeness.isIncomplete(roomId)
                         || (context.rooms().findRoom(roomId) == null && awaitsPeerComparison()));
+    }
+
+    @Override
+    public boolean isIncomplete(RoomId roomId) {
+        return completeness.isIncomplete(roomId);
     }
 
     @Override

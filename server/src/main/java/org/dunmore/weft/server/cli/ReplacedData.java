@@ -16,7 +16,6 @@ import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.RestoredAccounts;
 import org.dunmore.weft.server.client.room.Memberships;
-import org.dunmore.weft.server.client.timeline.LostJoins;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
@@ -86,7 +85,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
         addUnlistedUploads();
         removeErasedUploads(source, backupUploadIds);
-        recordLostJoins(source);
+        restored.applyWrites(target -> source.copyPrefix(Table.USER_ROOMS.createKey(), target));
         if (!continues) {
             return formatWarning(
                             "the previous data does not continue the backup, so only its deactivations, suspensions,"
@@ -113,16 +112,6 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                     "cannot read the rooms in {}; its uploads are kept even if the backup has erased them",
                     directory,
                     e);
-        }
-    }
-
-    private void recordLostJoins(KeyValueStore source) {
-        try {
-            restored.applyWrites(target -> LostJoins.recordJoins(
-                    source, () -> loadRooms(source), target, () -> loadRooms(new OverlayStore(restored))));
-        } catch (RuntimeException e) {
-            // A damaged room must not turn the report about the accounts into a warning.
-            LOG.warn("cannot read the rooms in {}; running clients may go on listing lost rooms", directory, e);
         }
     }
 

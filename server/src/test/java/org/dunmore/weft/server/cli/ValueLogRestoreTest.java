@@ -6,11 +6,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.SigningKey;
@@ -19,8 +17,6 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.OverlayStore;
@@ -39,12 +35,9 @@ class ValueLogRestoreTest {
     @TempDir
     Path replaced;
 
-    @TempDir
-    Path backup;
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void recordsTheJoinsInEachReadableRoom(boolean isValueLogLost) throws IOException {
+    void loadsEachReadableRoom(boolean isValueLogLost) throws IOException {
         RoomId[] roomIds = new RoomId[2];
 
         try (Database database = new Database(replaced)) {
@@ -61,19 +54,9 @@ class ValueLogRestoreTest {
             Files.delete(valueFiles.getFirst());
         }
 
-        try (Database restored = new Database(backup)) {
-            String report =
-                    new ReplacedData(replaced, restored, new MediaConfig(1, 1, 1, 1), identity).copyLaterChanges();
-
-            assertThat(report).contains("does not continue the backup");
-            List<RoomId> recordedIds = new ArrayList<>();
-            byte[] prefix = Table.LOST_JOINS.startKey().writeString(USER_ID).toByteArray();
-            new OverlayStore(restored)
-                    .scanPrefix(
-                            prefix,
-                            (rowKey, _) ->
-                                    recordedIds.add(RoomId.read(new ByteReader(rowKey, prefix.length, rowKey.length))));
-            assertThat(recordedIds)
+        try (Database database = Database.openForSalvage(replaced)) {
+            RoomRegistry rooms = new RoomRegistry(new OverlayStore(database), identity, () -> 3, (_, _) -> {});
+            assertThat(rooms.getRooms().stream().map(Room::getId))
                     .containsExactlyInAnyOrderElementsOf(isValueLogLost ? List.of(roomIds[1]) : List.of(roomIds));
         }
     }

@@ -44,6 +44,11 @@ public class FinishedRecovery implements RecoveryGate {
     }
 
     @Override
+    public boolean isIncomplete(RoomId roomId) {
+        return false;
+    }
+
+    @Override
     public boolean isRecovering(RoomId roomId) {
         return false;
     }

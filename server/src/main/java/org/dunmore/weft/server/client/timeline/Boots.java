@@ -90,12 +90,6 @@ final class Boots {
         return lengths == null ? 0 : lengths.eventCount;
     }
 
-    /** Returns the length of the room's log at the start of the current boot. */
-    int getStartLength(Room room) {
-        Lengths lengths = findLengths(room.getNumber(), currentBoot.index);
-        return lengths == null ? 0 : lengths.eventCount;
-    }
-
     /** Returns {@code token} without what the earlier {@code boot} wrote and this disk lacks. */
     SyncToken limitToken(SyncToken token, Boot boot) {
         long endNumber = 0;
@@ -128,8 +122,7 @@ final class Boots {
                 hasLostData ? token.latestJoinTimestamp() : token.replayTimestamp(),
                 pendingRooms,
                 token.invites(),
-                hasLostData ? token.rewindEndedInvites() : token.endedInviteNumber(),
-                hasLostData ? 0 : token.waitingInviteCount());
+                hasLostData ? 0 : token.checkedRoomCount());
     }
 
     private static @Nullable RoomCursor limitCursor(@Nullable RoomCursor cursor, Lengths lengths) {

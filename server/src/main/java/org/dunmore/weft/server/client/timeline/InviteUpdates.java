@@ -49,6 +49,7 @@ final class InviteUpdates {
     private final Map<RoomId, Invite> invites = new LinkedHashMap<>();
     private final Map<RoomId, Integer> pendingInvites = new LinkedHashMap<>();
     private final Map<RoomId, Invite> newInvites = new LinkedHashMap<>();
+    private final Set<RoomId> requiredRoomIds = new HashSet<>();
 
     private record Invite(
             Membership membership, EventId eventId, String senderId, Supplier<List<byte[]>> strippedState) {}
@@ -85,7 +86,9 @@ final class InviteUpdates {
                 MAX_PENDING_INVITES - knownInvites.size() + getEndedRoomIds().size());
         for (Map.Entry<RoomId, Invite> entry : invites.entrySet()) {
             Integer knownHash = knownInvites.get(entry.getKey());
-            if (knownHash != null || addedRoomIds.contains(entry.getKey())) {
+            if (knownHash != null
+                    || addedRoomIds.contains(entry.getKey())
+                    || requiredRoomIds.contains(entry.getKey())) {
                 int hash = entry.getValue().eventId.hashCode();
                 pendingInvites.put(entry.getKey(), hash);
                 if (knownHash == null || knownHash != hash) {
@@ -139,6 +142,15 @@ final class InviteUpdates {
                 : knownInvites.keySet().stream()
                         .filter(roomId -> !invites.containsKey(roomId))
                         .toList();
+    }
+
+    /** Selects the invite to {@code roomId} regardless of the limits, because the client may already list it. */
+    void requireInvite(RoomId roomId) {
+        requiredRoomIds.add(roomId);
+    }
+
+    Set<RoomId> getNewRoomIds() {
+        return newInvites.keySet();
     }
 
     boolean hasInvite(RoomId roomId) {

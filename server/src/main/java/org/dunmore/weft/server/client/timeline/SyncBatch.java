@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,6 +29,9 @@ final class SyncBatch {
     /** Pages up to this length go ahead of new rooms and of longer backlogs. */
     private static final int MAX_SHORT_BACKLOG = RenderCache.CHUNK_LENGTH;
 
+    /** The number of {@link UserRooms} that one response checks. */
+    private static final int MAX_CHECKED_ROOMS = 64;
+
     private static final Comparator<PlannedRoom> BACKLOG_ORDER = Comparator.comparingInt(PlannedRoom::backlog);
 
     private final TimelineServices services;
@@ -51,9 +52,6 @@ final class SyncBatch {
     /** The rooms that are or will be in the section {@code join} or {@code leave}. */
     private final Set<RoomId> timelineRoomIds = new HashSet<>();
 
-    /** The rooms with an ended invite that the client may list, although its token does not. */
-    private final Set<RoomId> endedInviteRoomIds = new HashSet<>();
-
     private final SyncResponse response;
 
     /** The last room that was read, until its unread count is complete. */
@@ -61,8 +59,7 @@ final class SyncBatch {
 
     private long deadlineNanos;
     private long latestJoinTimestamp;
-    private int endedInviteNumber;
-    private int waitingInviteCount;
+    private int checkedRoomCount;
     private boolean hasBacklog;
 
     private record PlannedRoom(SyncRoom room, RoomProgress progress, int backlog) {}
@@ -87,7 +84,7 @@ final class SyncBatch {
                 ? RoomUpdate.TYPICAL_CHUNK_BYTES
                 : services.pageSizes().getMaxBytes(viewer);
         latestJoinTimestamp = since.latestJoinTimestamp();
-        endedInviteNumber = since.endedInviteNumber();
+        checkedRoomCount = since.checkedRoomCount();
         registry.updateMemberships(user);
         changeNumber = registry.getChangeLog().issueNumber();
         streamPosition = services.userData().getStreamPosition();
@@ -131,6 +128,10 @@ final class SyncBatch {
     /** Adds the invites, and returns the response's token. Call it once, in the task of the last slice. */
     SyncToken finishBatch() {
         readInvites();
+        Map<RoomId, Integer> invites = response.invites.selectInvites();
+        response.invites
+                .getNewRoomIds()
+                .forEach(roomId -> registry.getUserRooms().addRoom(viewer.userId(), roomId));
         return new SyncToken(
                 SyncToken.Kind.EXACT,
                 changeNumber,
@@ -138,9 +139,8 @@ final class SyncBatch {
                 latestJoinTimestamp,
                 since.replayTimestamp(),
                 pendingRooms,
-                response.invites.selectInvites(),
-                endedInviteNumber,
-                waitingInviteCount);
+                invites,
+                checkedRoomCount);
     }
 
     /** Returns whether a request with the next token would find work without a new event. */
@@ -218,13 +218,6 @@ final class SyncBatch {
                 && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since)) {
             cursor = RoomCursor.START;
         }
-        if (since.hasUnknownInvites() && hasEndedInvite(access, version) && !reader.isForgotten()) {
-            if (cursor == null && mayLackLaterJoin(reader)) {
-                pendingRooms.put(reader.getRoom().getNumber(), planned.progress);
-                return;
-            }
-            endedInviteRoomIds.add(reader.getRoom().getId());
-        }
         if (join == null) {
             if (cursor != null) {
                 timelineRoomIds.add(reader.getRoom().getId());
@@ -239,33 +232,6 @@ final class SyncBatch {
         } else {
             startRoom(planned, reader, join, version);
         }
-    }
-
-    /** Returns whether the user's member event precedes this boot, and recovery may still return a join that follows it. */
-    private boolean mayLackLaterJoin(RoomReader reader) {
-        return requireNonNull(reader.access().getMemberEvent()).getPosition()
-                        < services.tokens().getBoots().getStartLength(reader.getRoom())
-                && registry.mayLackEvents(reader.getRoom().getId());
-    }
-
-    /** Returns whether the user's member event ends an invite or a knock, and reached this disk after {@code version}. */
-    private static boolean hasEndedInvite(ReadAccess access, ChangeLog.RoomVersion version) {
-        StateEvent member = access.getMemberEvent();
-        if (member == null
-                || member.getPosition() < version.length()
-                || (member.getMembership() != Membership.LEAVE && member.getMembership() != Membership.BAN)) {
-            return false;
-        }
-        // A ban and an unban may follow the invite in the same update.
-        for (StateEvent earlier = member.getReplacedEvent(); earlier != null; earlier = earlier.getReplacedEvent()) {
-            if (earlier.getMembership() == Membership.INVITE || earlier.getMembership() == Membership.KNOCK) {
-                return true;
-            }
-            if (earlier.getMembership() == Membership.JOIN || earlier.getPosition() < version.length()) {
-                break;
-            }
-        }
-        return false;
     }
 
     /** Reads a room that the user has joined at some time, and that the client does not list as joined. */
@@ -395,52 +361,31 @@ final class SyncBatch {
                 response.invites.addRemoteInvite(invite);
             }
         }
-        if (since.hasUnknownInvites()) {
-            readEndedRemoteInvites();
+        if (checkedRoomCount != SyncToken.ALL_ROOMS_KNOWN) {
+            checkUserRooms();
         }
-        if (since.kind() == SyncToken.Kind.ROLLED_BACK) {
-            registry.listLostJoins(viewer.userId(), since).stream()
-                    .filter(roomId -> reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId))
-                    .filter(roomId -> !isForgottenAfterReturn(roomId))
-                    .forEach(this::closeRoom);
-        }
-        endedInviteRoomIds.addAll(response.invites.getEndedRoomIds());
-        for (RoomId roomId : endedInviteRoomIds) {
-            if (reportsInvitesOf(roomId) && !response.invites.hasInvite(roomId)) {
+        response.invites.getEndedRoomIds().stream()
+                .filter(this::reportsInvitesOf)
+                .forEach(this::closeRoom);
+    }
+
+    /** After a loss of data, the client may list any room that the user ever had. Ends those without a join or an invite. */
+    private void checkUserRooms() {
+        List<RoomId> roomIds =
+                registry.getUserRooms().listRoomIds(viewer.userId(), checkedRoomCount, MAX_CHECKED_ROOMS);
+        for (RoomId roomId : roomIds) {
+            if (registry.isRoomReturning(roomId)) {
+                user.scheduleWake();
+                return;
+            }
+            if (response.invites.hasInvite(roomId)) {
+                response.invites.requireInvite(roomId);
+            } else if (reportsInvitesOf(roomId)) {
                 closeRoom(roomId);
             }
+            checkedRoomCount++;
         }
-    }
-
-    /** A forgotten room still ends if a later join is lost, because the client may list that join. */
-    private boolean isForgottenAfterReturn(RoomId roomId) {
-        Room room = services.rooms().findRoom(roomId);
-        return room != null
-                && services.openReader(viewer, room).isForgotten()
-                && registry.hasLostJoinReturned(viewer.userId(), room);
-    }
-
-    /**
-     * A lost join may follow an invite that ended before this boot, so that end waits for the room's recovery, and the later
-     * ends from before this boot wait with it. An end of this boot does not wait.
-     */
-    private void readEndedRemoteInvites() {
-        int startNumber = Math.max(0, since.endedInviteNumber() - since.waitingInviteCount());
-        for (RoomGateway.EndedInvite invite : registry.listEndedInvites(user, startNumber)) {
-            boolean isWaiting =
-                    !invite.isSinceStart() && (waitingInviteCount > 0 || registry.mayLackEvents(invite.roomId()));
-            boolean isReported = invite.isSinceStart() && invite.number() < since.endedInviteNumber();
-            if (isWaiting || waitingInviteCount > 0) {
-                waitingInviteCount++;
-            }
-            Room room = services.rooms().findRoom(invite.roomId());
-            if (!isWaiting
-                    && !isReported
-                    && (room == null || !services.openReader(viewer, room).isForgotten())) {
-                endedInviteRoomIds.add(invite.roomId());
-            }
-            endedInviteNumber = invite.number() + 1;
-        }
+        hasBacklog |= roomIds.size() == MAX_CHECKED_ROOMS;
     }
 
     /** Returns false for a room that is filtered out, or that is or will be in another section. */

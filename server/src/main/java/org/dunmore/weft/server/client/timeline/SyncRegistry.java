@@ -9,9 +9,11 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventTypes;
@@ -22,6 +24,7 @@ import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.server.ServerContext;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ final class SyncRegistry {
     private final WorkQueue workQueue;
     private final MembershipIndex memberships;
     private final ChangeLog changeLog;
+    private final UserRooms userRooms;
     private final SizedCache<MessageBlock> messageBlocks = MessageIndex.createCache();
     private final Map<String, SyncUser> usersById = new HashMap<>();
     private final Int2ObjectMap<SyncRoom> roomsByNumber = new Int2ObjectOpenHashMap<>();
@@ -51,6 +55,7 @@ final class SyncRegistry {
         this.userData = userData;
         this.workQueue = workQueue;
         changeLog = new ChangeLog(context.store(), context.rooms());
+        userRooms = new UserRooms(context.store());
         MessageIndex.recordUpgradeLengths(context.store(), context.rooms());
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
         context.rooms().addAppendListener(this::handleAppend);
@@ -113,6 +118,11 @@ final class SyncRegistry {
         for (int roomNumber : user.roomNumbers) {
             SyncRoom room = getRoom(roomNumber);
             Membership membership = room.view().getRoom().getCurrentState().getMembership(user.userId);
+            if (!user.recordedRoomNumbers.contains(roomNumber)
+                    && wasPresent(user.userId, room.view().getRoom())) {
+                user.recordedRoomNumbers.add(roomNumber);
+                userRooms.addRoom(user.userId, room.view().getRoom().getId());
+            }
             if (membership == Membership.JOIN) {
                 room.subscribers().add(user);
             } else {
@@ -123,6 +133,16 @@ final class SyncRegistry {
                 user.invitedRooms.add(room.view().getRoom());
             }
         }
+    }
+
+    /** Returns whether the user has or had a join, an invite or a knock. One who was only banned must not learn of the room. */
+    private static boolean wasPresent(String userId, Room room) {
+        return Stream.iterate(
+                        room.getCurrentState().get(EventTypes.MEMBER, userId),
+                        Objects::nonNull,
+                        StateEvent::getReplacedEvent)
+                .anyMatch(
+                        event -> event.getMembership() != Membership.LEAVE && event.getMembership() != Membership.BAN);
     }
 
     /** Returns the numbers of the rooms that may have an update for {@code token}, or of all the user's rooms. */
@@ -169,21 +189,14 @@ final class SyncRegistry {
         return invites;
     }
 
-    List<RoomGateway.EndedInvite> listEndedInvites(SyncUser user, int startNumber) {
-        return context.gateway().listEndedInvites(user.userId, startNumber);
+    UserRooms getUserRooms() {
+        return userRooms;
     }
 
-    boolean mayLackEvents(RoomId roomId) {
-        return context.gateway().getRecovery().mayLackEvents(roomId);
-    }
-
-    /** Returns the rooms that the client of {@code token} may list as joined, and whose join a restore has lost. */
-    List<RoomId> listLostJoins(String userId, SyncToken token) {
-        return LostJoins.listRoomIds(context.store(), userId, token.latestJoinTimestamp(), this::mayLackEvents);
-    }
-
-    boolean hasLostJoinReturned(String userId, Room room) {
-        return LostJoins.hasReturned(context.store(), userId, room);
+    /** Returns whether the recovery is still asking the reachable servers, or is fetching lost events of {@code roomId}. */
+    boolean isRoomReturning(RoomId roomId) {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        return !recovery.isReady(null) || recovery.isIncomplete(roomId);
     }
 
     void handleAccountData(String userId, @Nullable RoomId roomId) {

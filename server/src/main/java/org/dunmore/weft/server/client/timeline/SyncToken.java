@@ -14,9 +14,8 @@ import org.dunmore.weft.core.event.RoomId;
  *     that the user joined up to then is sent from its start when it reappears
  * @param pendingRooms by room number, the rooms that the last response did not complete
  * @param invites for each room with a pending invite or knock, the hash code of that event's ID
- * @param endedInviteNumber {@link #ALL_INVITES_KNOWN}, unless the stored {@code invites} of an earlier token were lost. The
- *     client is then told of every invite that ends, and has been told of the remote ones below this number
- * @param waitingInviteCount how many of the last ends below {@code endedInviteNumber} may still wait for a recovery
+ * @param checkedRoomCount {@link #ALL_ROOMS_KNOWN}, unless the server has once lost the record of what this client lists.
+ *     Then the number of the {@link UserRooms} for which the client has since been told the user's membership
  */
 record SyncToken(
         Kind kind,
@@ -26,15 +25,14 @@ record SyncToken(
         long replayTimestamp,
         Map<Integer, RoomProgress> pendingRooms,
         Map<RoomId, Integer> invites,
-        int endedInviteNumber,
-        int waitingInviteCount) {
+        int checkedRoomCount) {
     /** The change number of an initial sync. The number 0 is that of an empty disk. */
     static final long INITIAL_NUMBER = -1;
 
-    static final int ALL_INVITES_KNOWN = -1;
+    static final int ALL_ROOMS_KNOWN = -1;
 
     static final SyncToken INITIAL =
-            new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of(), ALL_INVITES_KNOWN, 0);
+            new SyncToken(Kind.EXACT, INITIAL_NUMBER, 0, 0, 0, Map.of(), Map.of(), ALL_ROOMS_KNOWN);
 
     /** The heap that an entry of {@code pendingRooms} or {@code invites} takes. */
     private static final int ENTRY_BYTES = 128;
@@ -67,15 +65,6 @@ record SyncToken(
     /** Returns whether the positions may be lower than those at which the token was issued. */
     boolean hasLoweredPositions() {
         return kind == Kind.ROLLED_BACK || (kind == Kind.CURSOR_LIST && replayTimestamp > 0);
-    }
-
-    boolean hasUnknownInvites() {
-        return endedInviteNumber != ALL_INVITES_KNOWN;
-    }
-
-    /** Returns the {@code endedInviteNumber} for a disk that may reuse the numbers of this token. */
-    int rewindEndedInvites() {
-        return hasUnknownInvites() ? 0 : ALL_INVITES_KNOWN;
     }
 
     int estimateRetainedBytes() {

@@ -61,8 +61,8 @@ final class SyncTokens {
             roomId.write(section);
             section.writeInt(hash);
         });
-        if (token.hasUnknownInvites()) {
-            section.writeInt(token.endedInviteNumber()).writeByte(token.waitingInviteCount());
+        if (token.checkedRoomCount() != SyncToken.ALL_ROOMS_KNOWN) {
+            section.writeInt(token.checkedRoomCount());
         }
         sections.writeSection(viewer.userId(), section.toByteArray(), writer);
         writer.writeBytes(computeTag(mac, viewer, writer.getBuffer(), writer.size()));
@@ -95,15 +95,7 @@ final class SyncTokens {
         if (boot == null) {
             long joinTimestamp = token.latestJoinTimestamp();
             return new SyncToken(
-                    SyncToken.Kind.ROLLED_BACK,
-                    0,
-                    0,
-                    joinTimestamp,
-                    joinTimestamp,
-                    Map.of(),
-                    token.invites(),
-                    token.rewindEndedInvites(),
-                    0);
+                    SyncToken.Kind.ROLLED_BACK, 0, 0, joinTimestamp, joinTimestamp, Map.of(), token.invites(), 0);
         }
         requireTag(tag, computeTag(createMac(boot.key()), viewer, bytes, taggedLength));
         return boots.limitToken(token, boot);
@@ -123,11 +115,12 @@ final class SyncTokens {
         while (inviteReader.getRemaining() > Integer.BYTES + Byte.BYTES) {
             invites.put(RoomId.read(inviteReader), inviteReader.readInt());
         }
-        int endedInviteNumber = inviteBytes == null ? 0 : SyncToken.ALL_INVITES_KNOWN;
-        if (inviteReader.getRemaining() > 0) {
-            endedInviteNumber = Math.max(0, inviteReader.readInt());
-        }
-        int waitingInviteCount = inviteReader.getRemaining() > 0 ? inviteReader.readByte() : 0;
+        int checkedRoomCount = switch (inviteReader.getRemaining()) {
+            case 0 -> inviteBytes == null ? 0 : SyncToken.ALL_ROOMS_KNOWN;
+            case Integer.BYTES -> Math.max(0, inviteReader.readInt());
+            // Data format 6 counted ended invites here.
+            default -> 0;
+        };
         if (roomBytes == null) {
             return new SyncToken(
                     SyncToken.Kind.ROLLED_BACK,
@@ -137,8 +130,7 @@ final class SyncTokens {
                     latestJoinTimestamp,
                     Map.of(),
                     invites,
-                    endedInviteNumber,
-                    waitingInviteCount);
+                    0);
         }
         Map<Integer, RoomProgress> pendingRooms = new HashMap<>();
         ByteReader roomReader = new ByteReader(roomBytes);
@@ -153,8 +145,7 @@ final class SyncTokens {
                 replayTimestamp,
                 pendingRooms,
                 invites,
-                endedInviteNumber,
-                waitingInviteCount);
+                checkedRoomCount);
     }
 
     private static SyncToken readCursorList(ByteReader reader) {
@@ -179,8 +170,7 @@ final class SyncTokens {
                 replayTimestamp,
                 rooms,
                 invites,
-                SyncToken.ALL_INVITES_KNOWN,
-                0);
+                SyncToken.ALL_ROOMS_KNOWN);
     }
 
     private static byte[] computeTag(Mac mac, Viewer viewer, byte[] bytes, int length) {

@@ -26,10 +26,15 @@ final class SyncUser {
         void scheduleCheck();
     }
 
+    private static final int WAKE_DELAY_MILLIS = 1000;
+
     final String userId;
 
     /** The numbers of the rooms whose state has or had a member event of the user. */
     final IntSet roomNumbers = new IntOpenHashSet(2);
+
+    /** Those of {@code roomNumbers} that are known to be in {@link UserRooms}. */
+    final IntSet recordedRoomNumbers = new IntOpenHashSet(2);
 
     /** The rooms whose current state has an invite or a knock of the user. */
     final List<Room> invitedRooms = new ArrayList<>(0);
@@ -63,6 +68,7 @@ final class SyncUser {
     private final List<Waiter> waiters = new ArrayList<>(1);
     private @Nullable Future<?> timer;
     private long timerDeadlineMillis;
+    private boolean isWakeScheduled;
     private @Nullable String issuedText;
     private @Nullable SyncToken issuedToken;
 
@@ -87,6 +93,18 @@ final class SyncUser {
         wakeCount++;
         while (!waiters.isEmpty()) {
             waiters.removeLast().scheduleCheck();
+        }
+    }
+
+    /** Wakes the waiters after a delay, for a condition that has no listener. */
+    void scheduleWake() {
+        if (!isWakeScheduled) {
+            isWakeScheduled = true;
+            Runnable wake = () -> {
+                isWakeScheduled = false;
+                wakeWaiters();
+            };
+            var _ = eventLoop.schedule(wake, WAKE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

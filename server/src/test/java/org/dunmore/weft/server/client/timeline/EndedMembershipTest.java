@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.FinishedRecovery;
@@ -13,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What /sync tells a running client of a membership that has ended. */
@@ -73,8 +75,8 @@ class EndedMembershipTest extends TwoServerRoom {
         MemoryStore backup = west.copyStore();
         SyncClient keptClient = new SyncClient(alice, room);
         SyncClient client = new SyncClient(alice, alice.createRoom());
-        west.recordLostJoins(backup);
-        west.restartServer(backup);
+
+        west.restoreBackup(backup);
         client.catchUp();
 
         assertThat(client.section).isEqualTo("leave");
@@ -94,8 +96,8 @@ class EndedMembershipTest extends TwoServerRoom {
         if (missesLeave) {
             alice.setMembership(localRoom, alice, "leave");
         }
-        west.recordLostJoins(backup);
-        west.restartServer(backup);
+
+        west.restoreBackup(backup);
         client.catchUp();
 
         assertThat(client.section).isEqualTo("leave");
@@ -108,37 +110,29 @@ class EndedMembershipTest extends TwoServerRoom {
         nurse.joinRoom(room);
         healServers();
         SyncClient client = new SyncClient(nurse, room);
-        west.recordLostJoins(backup);
-        west.restartServer(backup);
+
+        west.restoreBackup(backup);
         healServers();
 
         assertThat(nurse.get("/sync?since=" + client.token).assertOk().at("/rooms/leave"))
                 .isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void forgottenRoomEndsAfterASecondRestoreOnlyIfThatLostAJoin(boolean rejoins) {
+    @Test
+    void roomThatAnotherDeviceLeftAndForgotEndsInTheLeaveSection() {
         TestUser nurse = west.getUser("nurse");
-        MemoryStore firstBackup = west.copyStore();
+        MemoryStore backup = west.copyStore();
         nurse.joinRoom(room);
         healServers();
-        west.recordLostJoins(firstBackup);
-        west.restartServer(firstBackup);
+        SyncClient client = new SyncClient(nurse, room);
+        west.restoreBackup(backup);
         healServers();
         nurse.setMembership(room, nurse, "leave");
         west.userData.forgottenRoomIds.add(room);
-        MemoryStore secondBackup = west.copyStore();
-        if (rejoins) {
-            nurse.joinRoom(room);
-        }
-        creator.sendTexts(room, "lost", 1);
-        SyncClient client = new SyncClient(nurse, room);
-        west.recordLostJoins(secondBackup);
-        west.restartServer(secondBackup);
 
-        assertThat(nurse.get("/sync?since=" + client.token).assertOk().at("/rooms/leave"))
-                .hasSize(rejoins ? 1 : 0);
+        assertThat(client.catchUp()).isOne();
+
+        assertThat(client.section).isEqualTo("leave");
     }
 
     @Test
@@ -146,47 +140,78 @@ class EndedMembershipTest extends TwoServerRoom {
         List<MemoryStore> backups = List.of(west.copyStore(), west.copyStore());
         SyncClient client = new SyncClient(alice, alice.createRoom());
         for (MemoryStore backup : backups) {
-            west.recordLostJoins(backup);
-            west.restartServer(backup);
+
+            west.restoreBackup(backup);
         }
         client.catchUp();
 
         assertThat(client.section).isEqualTo("leave");
     }
 
-    @Test
-    @ExpectedToFail(
-            "only the first response after a restore reports destroyed rooms, and an absent server may then hold this one")
-    void destroyedSharedRoomEndsInTheLeaveSectionAfterTheRecovery() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void destroyedSharedRoomEndsInTheLeaveSectionAfterTheRecovery(boolean isFetched) {
         MemoryStore backup = west.copyStore();
         SyncClient client = new SyncClient(alice, creator.createRoom(alice, bob));
-        west.recordLostJoins(backup);
         AtomicBoolean isRecovering = new AtomicBoolean(true);
         west.recovery = new FinishedRecovery() {
             @Override
+            public boolean isReady(@Nullable RoomId roomId) {
+                return isFetched || !isRecovering.get();
+            }
+
+            @Override
+            public boolean isIncomplete(RoomId roomId) {
+                return isFetched && isRecovering.get();
+            }
+
+            // A server stays down.
+            @Override
             public boolean mayLackEvents(@Nullable RoomId roomId) {
-                return isRecovering.get();
+                return true;
             }
         };
-        west.restartServer(backup);
+        west.restoreBackup(backup);
         client.catchUp();
+        assertThat(client.section).isEqualTo("join");
+        CompletableFuture<TestUser.Reply> longPoll =
+                alice.startRequest("/sync?timeout=30000&since=" + readAllResponses(client.token, new ArrayList<>()));
+        west.advanceSeconds(2);
+        assertThat(longPoll).isNotDone();
 
         isRecovering.set(false);
-        client.catchUp();
+        west.advanceSeconds(2);
 
+        assertThat(longPoll).isDone();
+        client.catchUp();
         assertThat(client.section).isEqualTo("leave");
     }
 
-    @Test
-    @ExpectedToFail(
-            "a sync token names no joined rooms, so without the replaced data the server cannot name a lost room")
-    void roomThatALostDiskDestroyedEndsInTheLeaveSection() {
-        MemoryStore backup = west.copyStore();
-        SyncClient client = new SyncClient(alice, alice.createRoom());
-        west.restartServer(backup);
-        client.catchUp();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void roomThatALostDiskDestroyedEndsInTheLeaveSection(int roomCount) {
+        List<String> expected = Stream.generate(() -> alice.createRoom().toString())
+                .limit(roomCount)
+                .toList();
+        String token = readAllResponses("", new ArrayList<>());
 
-        assertThat(client.section).isEqualTo("leave");
+        west.restoreBackup(new MemoryStore());
+        west.pullFrom(east, room);
+        creator.setMembership(creator.createRoom(), alice, "ban");
+
+        List<String> leftRoomIds = new ArrayList<>();
+        token = readAllResponses(token, leftRoomIds);
+        west.restartServer(west.copyStore());
+        readAllResponses(token, leftRoomIds);
+        assertThat(leftRoomIds).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    /** Syncs until the token stays the same, and returns it. */
+    private String readAllResponses(String since, List<String> leftRoomIds) {
+        JsonNode response = alice.get("/sync?since=" + since).assertOk();
+        leftRoomIds.addAll(response.at("/rooms/leave").propertyNames());
+        String token = response.required("next_batch").stringValue();
+        return token.equals(since) ? token : readAllResponses(token, leftRoomIds);
     }
 
     private boolean isRolledBack(SyncClient client) {

@@ -9,11 +9,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
-import org.dunmore.weft.federation.RoomGateway;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Clients that continue with an old token of /sync or /messages. */
@@ -80,9 +76,8 @@ class ResumedClientTest extends TwoServerRoom {
     }
 
     /** The withdrawals arrive after the client's first sync on the restored disk. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void inviteOfALostListEndsOnceWheneverItsWithdrawalArrives(boolean isRemote) {
+    @Test
+    void inviteOfALostListEndsOnceWheneverItsWithdrawalArrives() {
         TestUser dave = west.getUser("dave");
         MemoryStore backup = west.copyStore();
         List<RoomId> roomIds = List.of(creator.createRoom(bob), creator.createRoom(bob), creator.createRoom(bob));
@@ -94,11 +89,7 @@ class ResumedClientTest extends TwoServerRoom {
         west.restartServer(backup);
         client.catchUp();
         west.restartServer(west.copyStore());
-        if (isRemote) {
-            west.endedInvites = List.of(new RoomGateway.EndedInvite(0, roomIds.getFirst(), true));
-        } else {
-            roomIds.forEach(roomId -> west.pullFrom(east, roomId));
-        }
+        roomIds.forEach(roomId -> west.pullFrom(east, roomId));
         pendingClient.catchUp();
 
         assertThat(client.catchUp()).isOne();
@@ -287,7 +278,6 @@ class ResumedClientTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a token holds two invites, and the restore has lost the stored list and the withdrawal")
     void oneOfThreeInvitesEndsAlthoughARestoreLostItsWithdrawal() {
         assertInviteEndsWithoutARecord(3);
     }
@@ -303,7 +293,7 @@ class ResumedClientTest extends TwoServerRoom {
         assertThat(client.section).isEqualTo("invite");
         creator.setMembership(roomIds.getFirst(), dave, "leave");
 
-        west.restartServer(backup);
+        west.restoreBackup(backup);
         client.catchUp();
 
         assertThat(client.section).isEqualTo("leave");

@@ -2,14 +2,15 @@ package org.dunmore.weft.server.client.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
-import org.dunmore.weft.federation.RoomGateway.EndedInvite;
-import org.dunmore.weft.server.client.FinishedRecovery;
-import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.gateway.StrippedState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,101 +52,57 @@ class RolledBackTokenTest extends TwoServerRoom {
         assertThat(boots.limitToken(createPendingToken(11), boot).kind()).isEqualTo(SyncToken.Kind.ROLLED_BACK);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void inviteThatEndedBeforeTheBackupEndsNoLaterJoin(boolean isRemote) {
-        if (!isRemote) {
-            creator.setMembership(room, dave, "invite");
-            creator.setMembership(room, dave, "leave");
-        }
+    @Test
+    void roomWhoseJoinReturnsAfterASplitIsJoinedAgainWithAllMessages() {
         MemoryStore backup = west.copyStore();
-        west.restartServer(west.store);
-        RoomId roomId = isRemote ? creator.createRoom(bob) : room;
-        dave.joinRoom(roomId);
-        east.pullFrom(west, roomId);
-        SyncClient client = restoreWithLostInvites(backup, roomId);
-        west.endedInvites = isRemote ? List.of(new EndedInvite(0, roomId, false)) : List.of();
+        dave.joinRoom(room);
+        healServers();
+        SyncClient client = new SyncClient(dave, room);
+        client.ignoresKnownEvents = true;
+        west.restoreBackup(backup);
         client.catchUp();
-        assertThat(client.section).isEqualTo("join");
+        assertThat(client.section).isEqualTo("leave");
+        List<String> texts = bob.sendTexts(room, "missed", 30);
 
-        west.pullFrom(east, roomId);
-        west.recovery = new FinishedRecovery();
+        healServers();
         client.catchUp();
+
         assertThat(client.section).isEqualTo("join");
+        assertThat(client.getTexts()).isEqualTo(texts);
+        client.assertStateIsCurrent();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void endOfARemoteInviteWaitsForTheRecoveryOnlyIfItPrecedesTheStart(boolean isSinceStart) {
+    void remoteInviteOfALostListEndsOnce(boolean endsAfterTheRestore) {
         MemoryStore backup = west.copyStore();
-        RoomId roomId = creator.createRoom(bob);
-        creator.setMembership(roomId, dave, "invite");
-        SyncClient client = restoreWithLostInvites(backup, roomId);
-        west.endedInvites = List.of(new EndedInvite(0, room, false), new EndedInvite(1, roomId, isSinceStart));
-        client.catchUp();
-        assertThat(client.section).isEqualTo(isSinceStart ? "leave" : "invite");
+        IntStream.range(0, 3).forEach(this::addRemoteInvite);
+        SyncClient client = new SyncClient(dave, west.remoteInvites.getLast().roomId());
+        west.restoreBackup(backup);
+        // These take every entry of a new token.
+        IntStream.range(3, 200).forEach(this::addRemoteInvite);
+        if (endsAfterTheRestore) {
+            client.catchUp();
+        }
+        assertThat(client.section).isEqualTo("invite");
 
-        west.recovery = new FinishedRecovery();
-        client.catchUp();
+        west.remoteInvites.removeLast();
+
+        assertThat(client.catchUp()).isOne();
         assertThat(client.section).isEqualTo("leave");
     }
 
-    @Test
-    void laterEndOfARemoteInviteIsSentOnceAndSkipsNoWaitingOne() {
-        MemoryStore backup = west.copyStore();
-        RoomId roomId = creator.createRoom(bob);
-        creator.setMembership(roomId, dave, "invite");
-        SyncClient client = restoreWithLostInvites(backup, roomId);
-        west.endedInvites = List.of(new EndedInvite(0, roomId, false), new EndedInvite(1, room, true));
-        assertThat(syncLeftRoomIds(client)).containsExactly(room.toString());
-        assertThat(syncLeftRoomIds(client)).isEmpty();
-
-        west.recovery = new FinishedRecovery();
-        assertThat(syncLeftRoomIds(client)).containsExactly(roomId.toString());
-        assertThat(syncLeftRoomIds(client)).isEmpty();
-    }
-
-    private Collection<String> syncLeftRoomIds(SyncClient client) {
-        var response = dave.get("/sync?since=" + client.token).assertOk();
-        client.token = response.required("next_batch").stringValue();
-        return response.at("/rooms/leave").propertyNames();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void endOfARemoteInviteIsSkippedOnlyIfItsRoomIsForgotten(boolean isForgotten) {
-        creator.setMembership(room, dave, "ban");
-        SyncClient client = restoreWithLostInvites(west.copyStore(), room);
-        west.endedInvites = List.of(new EndedInvite(0, room, true));
-        if (isForgotten) {
-            west.userData.forgottenRoomIds.add(room);
-        }
-        client.section = "none";
-
-        client.catchUp();
-
-        assertThat(client.section).isEqualTo(isForgotten ? "none" : "leave");
-    }
-
-    /** Returns a client whose token has a stored list of invites that {@code backup} lacks. The recovery stays unfinished. */
-    private SyncClient restoreWithLostInvites(MemoryStore backup, RoomId roomId) {
-        for (int index = 0; index < 3; index++) {
-            creator.setMembership(creator.createRoom(), dave, "invite");
-        }
-        SyncClient client = new SyncClient(dave, roomId);
-        west.recovery = new FinishedRecovery() {
-            @Override
-            public boolean mayLackEvents(@Nullable RoomId queriedRoomId) {
-                return true;
-            }
-        };
-        west.restartServer(backup);
-        return client;
+    private void addRemoteInvite(int index) {
+        String id = "%042dA".formatted(index);
+        west.remoteInvites.addFirst(new RoomGateway.RemoteInvite(
+                RoomId.parse("!" + id),
+                EventId.parse("$" + id),
+                List.of(StrippedState.createMemberBody(bob.id(), dave.id(), Membership.INVITE))));
     }
 
     private SyncToken createPendingToken(long pendingChangeNumber) {
         Map<Integer, RoomProgress> pendingRooms =
                 Map.of(west.getRoom(room).getNumber(), new RoomProgress(pendingChangeNumber, 0, null));
-        return new SyncToken(SyncToken.Kind.EXACT, 10, 0, 0, 0, pendingRooms, Map.of(), SyncToken.ALL_INVITES_KNOWN, 0);
+        return new SyncToken(SyncToken.Kind.EXACT, 10, 0, 0, 0, pendingRooms, Map.of(), SyncToken.ALL_ROOMS_KNOWN);
     }
 }

@@ -86,8 +86,7 @@ class SyncGapPropertyTest extends TwoServerRoom {
                 case 1 -> {
                     MemoryStore backup =
                             backups.get(random.nextInt(backups.size())).copy();
-                    west.recordLostJoins(backup);
-                    west.restartServer(backup);
+                    west.restoreBackup(backup);
                 }
                 case 2, 3 -> {
                     client.catchUp();

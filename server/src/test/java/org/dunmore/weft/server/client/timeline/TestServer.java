@@ -23,6 +23,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
@@ -51,7 +52,6 @@ final class TestServer implements TimeSource, CommitGate {
     final List<FakeOriginProbe> probes = new ArrayList<>();
     final List<Consumer<String>> inviteListeners = new ArrayList<>();
     Runnable beforeNextTasks = () -> {};
-    List<RoomGateway.EndedInvite> endedInvites = List.of();
     RecoveryGate recovery = new FinishedRecovery();
     KeyValueStore store;
     RoomRegistry rooms;
@@ -97,10 +97,10 @@ final class TestServer implements TimeSource, CommitGate {
         api.addRoutes(router);
     }
 
-    /** Writes to {@code backup} what {@code weft restore} records of this server's joins. */
-    void recordLostJoins(MemoryStore backup) {
-        LostJoins.recordJoins(
-                store, () -> rooms, backup, () -> new RoomRegistry(backup.copy(), identity, () -> wallMillis));
+    /** Starts on {@code backup}, with the users' lists of rooms that the replaced data or a replica returns. */
+    void restoreBackup(MemoryStore backup) {
+        store.copyPrefix(Table.USER_ROOMS.createKey(), backup);
+        restartServer(backup);
     }
 
     MemoryStore copyStore() {
@@ -216,10 +216,6 @@ final class TestServer implements TimeSource, CommitGate {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getCatchUpState" -> catchUpState;
                     case "getInvites" -> remoteInvites;
-                    case "listEndedInvites" ->
-                        endedInvites.stream()
-                                .filter(invite -> invite.number() >= (int) arguments[1])
-                                .toList();
                     case "getRecovery" -> recovery;
                     case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
                     case "hasPendingEvents" -> pendingEventCount > 0;
