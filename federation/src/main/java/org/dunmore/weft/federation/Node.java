@@ -13,6 +13,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
@@ -25,7 +26,6 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.federation.RoomGateway.EndedInvite;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
@@ -346,10 +346,6 @@ public final class Node implements Protocol, RoomGateway {
         return invites.listInvites(userId);
     }
 
-    @Override
-    public List<EndedInvite> listEndedInvites(String userId, int startNumber) {
-        return List.of();
-    }
 
     @Override
     public List<RoomId> listInviteRoomIds(String userId) {

@@ -41,11 +41,7 @@ public interface RoomGateway {
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);
 
-    /** {@code number} counts the ended invites of one user. {@code isSinceStart} is false for an end that the disk had at the start. */
-    record EndedInvite(int number, RoomId roomId, boolean isSinceStart) {}
 
-    /** Returns the latest withdrawn or answered remote invites of {@code userId} from {@code startNumber} on, in order. */
-    List<EndedInvite> listEndedInvites(String userId, int startNumber);
 
     /** Returns the rooms for which other servers have reported a pending or a recently ended invite of {@code userId}. */
     List<RoomId> listInviteRoomIds(String userId);

@@ -121,6 +121,8 @@ public enum Table {
     /** Data format 6 had such a row, with a value, only for a join that a restore had lost. */
     USER_ROOMS(0x76, Kind.REPLICATED),
     USER_ROOM_INDEXES(0xB0),
+    PROFILE_UPDATES(0xB1, Kind.PRIMARY),
+    REDACTED_MESSAGES(0xB2),
     REQUESTED_WITHDRAWALS(0x7B),
 
     // Server log: 0xA0-0xAF

@@ -20,7 +20,6 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.RoomGateway.EndedInvite;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
@@ -89,10 +88,6 @@ final class FakeGateway implements RoomGateway {
         });
     }
 
-    @Override
-    public List<EndedInvite> listEndedInvites(String userId, int startNumber) {
-        return List.of();
-    }
 
     @Override
     public List<RemoteInvite> getInvites(String userId) {

@@ -10,7 +10,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.gateway.StrippedState;
+import org.dunmore.weft.federation.invite.StrippedState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
