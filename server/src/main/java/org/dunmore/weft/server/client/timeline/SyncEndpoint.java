@@ -61,12 +61,12 @@ final class SyncEndpoint {
         user.lastOptions = parsed.retainedBytes() <= MAX_CACHED_OPTIONS_BYTES ? parsed : null;
         SyncToken token = getToken(request, viewer, user);
         request.addRetainedBytes(parsed.retainedBytes() + token.estimateRetainedBytes());
-        Poll poll = new Poll(
-                viewer, user, parsed.options(), token, request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        Poll poll = new Poll(response, viewer, user, parsed.options(), token, request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
         poll.scheduleCheck();
-        return poll.response;
+        return response;
     }
 
     private SyncToken getToken(Request request, Viewer viewer, SyncUser user) {
@@ -80,7 +80,6 @@ final class SyncEndpoint {
 
     /** One request. It is scheduled or a waiter of its user, or both while it waits for a turn to read a backlog. */
     private final class Poll implements SyncUser.Waiter, Runnable {
-        final CompletableFuture<Response> response = new CompletableFuture<>();
         private final Viewer viewer;
         private final SyncUser user;
         private final SyncOptions options;
@@ -89,6 +88,9 @@ final class SyncEndpoint {
         private final boolean isLongPoll;
         private final boolean isRolledBack;
         private final Runnable batchedCheck = this::releaseCheck;
+
+        /** Null once closed, because a task that is still queued must not retain the body. */
+        private @Nullable CompletableFuture<Response> pendingResponse;
 
         /** Advances past events that the client is not shown. */
         private SyncToken token;
@@ -99,7 +101,7 @@ final class SyncEndpoint {
         /** The user's {@code wakeCount} at the start of the last batch. */
         private int batchWakeCount;
 
-        private boolean closed;
+        
 
         /** Whether the queued check has already waited for a batch of responses. */
         private boolean released;
@@ -107,7 +109,8 @@ final class SyncEndpoint {
         /** Non-null while it is in the queue. */
         private @Nullable Runnable bulkTask;
 
-        Poll(Viewer viewer, SyncUser user, SyncOptions options, SyncToken token, int timeoutMillis) {
+        Poll(CompletableFuture<Response> response, Viewer viewer, SyncUser user, SyncOptions options, SyncToken token, int timeoutMillis) {
+ pendingResponse = response;
             this.viewer = viewer;
             this.user = user;
             this.options = options;
@@ -159,7 +162,7 @@ final class SyncEndpoint {
 
         @Override
         public void run() {
-            boolean waitsForBatch = !released && !closed && isBatched();
+            boolean waitsForBatch = !released && pendingResponse != null && isBatched();
             released = false;
             if (waitsForBatch) {
                 batcher.addCheck(batchedCheck, previousResponseMillis);
@@ -169,7 +172,7 @@ final class SyncEndpoint {
         }
 
         private void queueBulkTask() {
-            if (bulkTask == null && !closed) {
+            if (bulkTask == null && pendingResponse != null) {
                 bulkTask = () -> {
                     bulkTask = null;
                     tryResponding(true);
@@ -180,7 +183,8 @@ final class SyncEndpoint {
 
         /** While the request is queued for a bulk turn, it is answered only if rooms without a long backlog have updates. */
         private void tryResponding(boolean isBulkTurn) {
-            if (closed) {
+            CompletableFuture<Response> response = pendingResponse;
+if (response == null) {
                 return;
             }
             try {
@@ -194,7 +198,7 @@ final class SyncEndpoint {
                 }
                 releaseBatch();
                 if (batch.readSlice(unfinishedBytes > MAX_UNFINISHED_BYTES)) {
-                    handleBatch(batch);
+                    handleBatch(batch, response);
                 } else {
                     suspendBatch(batch, isBulkTurn);
                 }
@@ -226,11 +230,12 @@ final class SyncEndpoint {
         }
 
         void close() {
-            if (!closed) {
-                closed = true;
+            if (pendingResponse != null) {
+                pendingResponse = null;
                 releaseBatch();
                 user.pollCount--;
                 batcher.removeCheck(batchedCheck);
+services.workQueue().removeLiveTask(viewer.userId(), this);
                 user.removeWaiter(this);
                 if (bulkTask != null) {
                     services.workQueue().removeBulkTask(viewer.userId(), bulkTask);
@@ -260,7 +265,7 @@ final class SyncEndpoint {
             return backlog;
         }
 
-        private void handleBatch(SyncBatch batch) {
+        private void handleBatch(SyncBatch batch, CompletableFuture<Response> response) {
             long now = time.getMonotonicMillis();
             boolean wasImmediate = isImmediate();
             token = batch.finishBatch();

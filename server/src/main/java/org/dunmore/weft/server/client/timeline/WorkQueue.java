@@ -67,6 +67,10 @@ final class WorkQueue {
         addBulkTask(SERVER_ID, task);
     }
 
+    void removeLiveTask(String userId, Runnable task) {
+        liveTasks.removeTask(userId, task);
+    }
+
     void removeBulkTask(String userId, Runnable task) {
         bulkTasks.removeTask(userId, task);
     }
