@@ -116,6 +116,11 @@ public final class AccountData {
         }
     }
 
+    @Nullable ObjectNode findContent(String userId, String scope, String type) {
+        ObjectNode entry = entries.find(userId, scope, type);
+        return entry == null ? null : entry.withObjectProperty("content");
+    }
+
     void storeEntry(String userId, String scope, String type, ObjectNode content) {
         JsonFields.requireSize("the account data", JsonFields.serializeValue(content), MAX_CONTENT_BYTES);
         ObjectNode replaced = entries.find(userId, scope, type);

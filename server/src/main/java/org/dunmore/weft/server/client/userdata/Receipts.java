@@ -49,8 +49,11 @@ public final class Receipts {
     /** Beyond this many receipts of a user in a room, the oldest for a thread is archived: it only counts as read. */
     private static final int MAX_RECEIPTS_PER_USER = 1024;
 
-    /** The first string in the key of an archived receipt. Other keys start with a room ID. */
+    /** The first string in the key of an archived receipt. That of another receipt is a room ID. */
     private static final String ARCHIVE_PREFIX = "archive";
+
+    /** The first string in the key of the positions that a fully-read marker has covered. */
+    private static final String FULLY_READ_PREFIX = "fully_read";
 
     private final TimeSource time;
     private final RoomAccess rooms;
@@ -193,11 +196,7 @@ public final class Receipts {
             boolean isArrivalOrder) {
         String roomId = room.getId().toString();
         if (type.equals(AccountData.FULLY_READ_TYPE)) {
-            accountData.storeEntry(
-                    userId,
-                    roomId,
-                    type,
-                    JsonFields.createObject().put("event_id", event.getId().toString()));
+            moveFullyReadMarker(room, userId, event);
             return;
         }
         Integer threadRoot = findThreadRoot(room, threadId);
@@ -226,6 +225,34 @@ public final class Receipts {
             storedReceipts.put(receipt.toJson(), receipt.createKey(roomId));
             changeListener.accept(room);
         }
+    }
+
+    /** Like a receipt, the marker ignores an event that covers no more than its earlier events did. */
+    private void moveFullyReadMarker(Room room, String userId, StoredEvent event) {
+        String roomId = room.getId().toString();
+        RoomView view = views.apply(room);
+        ObjectNode stored = storedReceipts.find(FULLY_READ_PREFIX, roomId, userId);
+        ReadMarker oldMarker = stored == null ? ReadMarker.createEmpty(ReadMarker.UNTHREADED) : readMarker(ReadMarker.UNTHREADED, stored);
+        // After an upgrade or a loss of data, the account data can be ahead of the stored positions.
+        ObjectNode content = accountData.findContent(userId, roomId, AccountData.FULLY_READ_TYPE);
+        int oldPosition = content == null ? -1 : room.findPosition(EventId.parse(content.get("event_id").stringValue()));
+        if (oldPosition >= 0) {
+            oldMarker = oldMarker.advanceTo(view, oldPosition);
+        }
+        ReadMarker marker = oldMarker.advanceTo(view, event.getPosition());
+        if (marker.position() != oldMarker.position() || marker.anchorPosition() != oldMarker.anchorPosition()) {
+            accountData.storeEntry(userId, roomId, AccountData.FULLY_READ_TYPE, JsonFields.createObject().put("event_id", event.getId().toString()));
+            storedReceipts.put(encodeMarker(marker), FULLY_READ_PREFIX, roomId, userId);
+        }
+    }
+
+    private static ReadMarker readMarker(int threadRoot, ObjectNode json) {
+        int position = json.get("log_position").intValue();
+        return new ReadMarker(threadRoot, position, json.path("anchor_position").intValue(position), json.path("order_length").intValue(0));
+    }
+
+    private static ObjectNode encodeMarker(ReadMarker marker) {
+        return JsonFields.createObject().put("log_position", marker.position()).put("anchor_position", marker.anchorPosition()).put("order_length", marker.orderLength());
     }
 
     private RoomReceipts getReceipts(Room room) {
@@ -291,7 +318,6 @@ public final class Receipts {
         static @Nullable Receipt fromJson(Room room, ObjectNode json) {
             String threadId = json.get("thread_id").stringValue(null);
             Integer threadRoot = findThreadRoot(room, threadId);
-            int position = json.get("log_position").intValue();
             return threadRoot == null
                     ? null
                     : new Receipt(
@@ -299,11 +325,7 @@ public final class Receipts {
                             json.get("type").stringValue(),
                             threadId,
                             EventId.parse(json.get("event_id").stringValue()),
-                            new ReadMarker(
-                                    threadRoot,
-                                    position,
-                                    json.path("anchor_position").intValue(position),
-                                    json.path("order_length").intValue(0)),
+readMarker(threadRoot, json),
                             json.get("ts").longValue(),
                             json.get("position").longValue());
         }
@@ -313,14 +335,10 @@ public final class Receipts {
         }
 
         ObjectNode toJson() {
-            return JsonFields.createObject()
-                    .put("user_id", userId)
+            return encodeMarker(marker).put("user_id", userId)
                     .put("type", type)
                     .put("thread_id", threadId)
                     .put("event_id", eventId.toString())
-                    .put("log_position", marker.position())
-                    .put("anchor_position", marker.anchorPosition())
-                    .put("order_length", marker.orderLength())
                     .put("ts", timestamp)
                     .put("position", streamPosition);
         }
