@@ -106,20 +106,10 @@ final class HistoryScan {
     }
 
     private void startForwardPage(RoomReader reader) {
-        Room room = reader.getRoom();
-        startLength = room.getLength();
-        passEndPosition = startLength;
-        EventId anchor = cursor.anchor();
-        if (anchor != null && !cursor.beforeAnchor()) {
-            int readLength = cursor.readLength();
-            boolean hasPassedEvent = readLength != HistoryToken.NO_BOUND
-                    && readLength < startLength
-                    && !reader.view()
-                            .getOrder()
-                            .readPositions(room.findPosition(anchor), true, readLength, startLength, 1)
-                            .isEmpty();
-            passEndPosition = hasPassedEvent ? readLength : startLength;
-            cursor = new HistoryToken(anchor, false, cursor.logBound(), passEndPosition);
+        startLength = reader.getRoom().getLength();
+        passEndPosition = cursor.findPassEndPosition(reader);
+        if (cursor.anchor() != null && !cursor.beforeAnchor()) {
+            cursor = new HistoryToken(cursor.anchor(), false, cursor.logBound(), passEndPosition);
         }
     }
 

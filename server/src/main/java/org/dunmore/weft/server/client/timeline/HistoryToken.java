@@ -148,6 +148,20 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
         return anchor == null || beforeAnchor == backward ? logBound : NO_BOUND;
     }
 
+    /**
+     * Returns the end of the prefix of the log that a forward page from this point finishes first: {@code readLength} if a
+     * later arrival sorts before the point, and otherwise the log's length. The order must be indexed.
+     */
+    int findPassEndPosition(RoomReader reader) {
+        Room room = reader.getRoom();
+        boolean hasPassedEvent = anchor != null
+                && !beforeAnchor
+                && readLength != NO_BOUND
+                && readLength < room.getLength()
+                && !reader.view().getOrder().readPositions(room.findPosition(anchor), true, readLength, room.getLength(), 1).isEmpty();
+        return hasPassedEvent ? readLength : room.getLength();
+    }
+
     /** Returns a test for the log positions of the events that follow this point. Unindexed events follow any anchor. */
     IntPredicate selectLaterPositions(RoomReader reader) {
         int bound = getLogBound(true);

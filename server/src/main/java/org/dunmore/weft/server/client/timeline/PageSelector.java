@@ -2,11 +2,15 @@ package org.dunmore.weft.server.client.timeline;
 
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the first events of a range of the history order from candidates that come in any order. */
+/**
+ * Selects the first events of a range of the history order from candidates that come in any order. Forward pages read in
+ * passes, as those of {@link HistoryScan} do.
+ */
 final class PageSelector {
     private final HistoryOrder order;
     private final boolean backward;
@@ -20,6 +24,11 @@ final class PageSelector {
     private int takenCount;
     private HistoryToken cursor;
 
+    /** A forward page reads the events below the first position, and then those below the second. */
+    private int passEndPosition = Integer.MAX_VALUE;
+
+    private int startLength = Integer.MAX_VALUE;
+
     private record Bound(HistoryToken token, int anchorPosition) {
         Bound(HistoryToken token, Room room) {
             this(token, token.anchor() == null ? HistoryOrder.NO_ANCHOR : room.findPosition(token.anchor()));
@@ -32,16 +41,24 @@ final class PageSelector {
         this.to = new Bound(to, reader.getRoom());
         this.backward = backward;
         this.limit = limit;
-        positions = new IntRBTreeSet(this::compareInDirection);
+        positions = new IntRBTreeSet(this::compareInPasses);
         cursor = from;
+    }
+
+    /** Call it before the first candidate, in a task in which the order is indexed. */
+    void startPage(RoomReader reader) {
+        if (!backward) {
+            startLength = reader.getRoom().getLength();
+            passEndPosition = from.token.findPassEndPosition(reader);
+        }
     }
 
     /** Returns whether the event at {@code position} is in the range, and ahead of the candidates so far. */
     boolean isCandidate(int position) {
         int logBound = from.token.getLogBound(backward);
-        return (logBound == HistoryToken.NO_BOUND || (position < logBound) == backward)
-                && (positions.size() <= limit || compareInDirection(position, positions.lastInt()) < 0)
-                && (from.anchorPosition == HistoryOrder.NO_ANCHOR || isBeyond(position, from))
+        return position < startLength && (logBound == HistoryToken.NO_BOUND || (position < logBound) == backward)
+                && (positions.size() <= limit || compareInPasses(position, positions.lastInt()) < 0)
+                && (from.anchorPosition == HistoryOrder.NO_ANCHOR || position >= passEndPosition || isBeyond(position, from))
                 && (to.token.equals(HistoryToken.UNBOUNDED) || !isBeyond(position, to));
     }
 
@@ -60,7 +77,11 @@ final class PageSelector {
         int position = positions.firstInt();
         positions.remove(position);
         takenCount++;
-        cursor = new HistoryToken(room.getEvent(position).getId(), backward, from.token.getLogBound(backward));
+        EventId anchor = room.getEvent(position).getId();
+        int logBound = from.token.getLogBound(backward);
+        cursor = position < passEndPosition
+                ? new HistoryToken(anchor, backward, logBound, backward ? HistoryToken.NO_BOUND : passEndPosition)
+                : new HistoryToken(anchor, false, Math.max(logBound, passEndPosition), startLength);
         return position;
     }
 
@@ -77,6 +98,11 @@ final class PageSelector {
         return position == bound.anchorPosition
                 ? bound.token.beforeAnchor() != backward
                 : compareInDirection(position, bound.anchorPosition) > 0;
+    }
+
+    private int compareInPasses(int left, int right) {
+        int passComparison = Boolean.compare(left >= passEndPosition, right >= passEndPosition);
+        return passComparison != 0 ? passComparison : compareInDirection(left, right);
     }
 
     private int compareInDirection(int left, int right) {
