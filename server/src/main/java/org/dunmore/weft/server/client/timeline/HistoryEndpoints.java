@@ -48,7 +48,13 @@ final class HistoryEndpoints {
                 : from;
         String startText = Objects.requireNonNullElse(request.findQueryParameter("from"), start.formatToken(reader));
         return runScans(request, reader, List.of(scan))
-                .thenApply(latestReader -> renderMessages(latestReader, startText, scan, filter));
+                .thenCompose(scanReader -> {
+            if (!filter.lazyLoadMembers()) {
+                return CompletableFuture.completedFuture(renderMessages(scanReader, startText, scan, null));
+            }
+            SenderMembers members = new SenderMembers(scan.getEvents());
+            return runSlices(request, reader, latestReader -> members.readSlice(reader.getRoom()) ? renderMessages(latestReader, startText, scan, members) : null);
+        });
     }
 
     CompletableFuture<Response> getEvent(Request request) {
@@ -148,8 +154,7 @@ final class HistoryEndpoints {
         return Response.fromJson(output.getBytes().toByteArray());
     }
 
-    private static Response renderMessages(RoomReader reader, String start, HistoryScan scan, EventFilter filter) {
-        JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
+    private static Response renderMessages(RoomReader reader, String start, HistoryScan scan, @Nullable SenderMembers members) { JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
         // nheko discards a page without "end", so only an empty page ends the history.
         if (!scan.isExhausted() || !scan.getEvents().isEmpty()) {
             output.writeString("end", scan.getCursor().formatToken(reader));
@@ -160,12 +165,9 @@ final class HistoryEndpoints {
                     Math.max(0, reader.view().getOrder().getMaxTimestamp()));
         }
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
-        if (filter.lazyLoadMembers() && reader.access().canReadRoom()) {
-            RoomState state = reader.getReadableState();
+        if (members != null && reader.access().canReadRoom()) {
             output.beginArray("state");
-            for (String sender : RenderedEvent.collectSenders(scan.getEvents())) {
-                StateEvent member = state.get(EventTypes.MEMBER, sender);
-                if (member != null && output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
+            for (StateEvent member : members.getMembers()) { if ( output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
                     reader.writeRoomEvent(reader.readStateEvent(member.getPosition()), output);
                 }
             }

@@ -2,18 +2,15 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -46,6 +43,9 @@ final class SearchResponse {
 
     /** The scans before and after the current hit, once they have started. */
     private List<HistoryScan> contextScans = List.of();
+
+    /** Non-null once those scans are complete, if the request asks for profiles. */
+    private @Nullable SenderMembers contextMembers;
 
     private boolean resultsEnded;
 
@@ -105,7 +105,8 @@ final class SearchResponse {
             }
         }
         contextScans = List.of();
-        hitIndex++;
+contextMembers = null;
+hitIndex++;
     }
 
     /** Returns whether the context of {@code eventId} is complete. */
@@ -116,7 +117,15 @@ final class SearchResponse {
                     createContextScan(eventId, true, context.beforeLimit()),
                     createContextScan(eventId, false, context.afterLimit()));
         }
-        return contextScans.stream().allMatch(contextScan -> contextScan.readSlice(reader));
+        if (!contextScans.stream().allMatch(contextScan -> contextScan.readSlice(reader))) {
+            return false;
+        }
+        if (context != null && context.includeProfile() && contextMembers == null) {
+            List<RenderedEvent> events = new ArrayList<>(List.of(requireNonNull(reader.readEvent(reader.getRoom().findPosition(eventId)))));
+            contextScans.forEach(contextScan -> events.addAll(contextScan.getEvents()));
+            contextMembers = new SenderMembers(events);
+        }
+        return contextMembers == null || contextMembers.readSlice(reader.getRoom());
     }
 
     private static HistoryScan createContextScan(EventId eventId, boolean backward, int limit) {
@@ -140,27 +149,19 @@ final class SearchResponse {
                     .writeString("end", after.getCursor().formatToken(reader));
             reader.writeRoomEvents("events_before", before.getEvents(), output);
             reader.writeRoomEvents("events_after", after.getEvents(), output);
-            if (context.includeProfile()) {
-                Set<String> senders =
-                        RenderedEvent.collectSenders(Stream.of(before.getEvents(), List.of(event), after.getEvents())
-                                .flatMap(List::stream)
-                                .toList());
-                writeProfiles(reader, reader.getStateAfter(event.position()), senders);
+            if (contextMembers != null) {
+                writeProfiles(reader, contextMembers);
             }
             output.endObject();
         }
         output.endObject();
     }
 
-    private void writeProfiles(RoomReader reader, RoomState state, Set<String> userIds) {
+    private void writeProfiles(RoomReader reader, SenderMembers members) {
         ObjectNode profiles = JsonFields.createObject();
-        for (String userId : userIds) {
-            StateEvent member = state.get(EventTypes.MEMBER, userId);
-            if (member != null) {
-                JsonNode event = Json.MAPPER.readTree(
-                        reader.readStateEvent(member.getPosition()).json());
-                profiles.set(userId, event.withObjectProperty("content").retain("displayname", "avatar_url"));
-            }
+        for (StateEvent member : members.getMembers()) {
+            JsonNode event = Json.MAPPER.readTree(reader.readStateEvent(member.getPosition()).json());
+            profiles.set(member.getStateKey(), event.withObjectProperty("content").retain("displayname", "avatar_url"));
         }
         output.writeName("profile_info").writeRaw(JsonFields.serializeValue(profiles));
     }

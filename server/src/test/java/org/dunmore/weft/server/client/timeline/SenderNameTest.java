@@ -1,0 +1,55 @@
+package org.dunmore.weft.server.client.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** A client that loads members lazily gets the name that each sender had at the time of an event. */
+class SenderNameTest extends TwoServerRoom {
+    @ParameterizedTest
+    @CsvSource({"leave, b", "leave, f", "ban, b", "rename, b", "rename, f"})
+    void pageHasTheJoinOfASenderWhoseMemberEventHasChanged(String change, String direction) {
+        setName("Night Nurse");
+        bob.sendTexts(room, "text", 5);
+        changeMember(change);
+
+        List<String> texts = new ArrayList<>();
+        for (String from = ""; from != null; ) {
+            JsonNode page = alice.get(room, "/messages?limit=2&dir=" + direction + "&from=" + from + TestUser.encodeFilter("{'lazy_load_members':true}")).assertOk();
+            if (texts.addAll(TestUser.listTexts(page.get("chunk")))) {
+                boolean isNameInChunk = page.get("chunk").valueStream().anyMatch(event -> getName(event).equals("Night Nurse"));
+                assertThat(listNames(page.get("state"))).singleElement().isIn(isNameInChunk ? List.of("", "Night Nurse") : List.of("Night Nurse"));
+            }
+            from = page.path("end").stringValue(null);
+        }
+        assertThat(texts).hasSize(5);
+    }
+
+    private void setName(String name) {
+        bob.setState(room, EventTypes.MEMBER, bob.id(), "{'membership':'join','displayname':'" + name + "'}");
+        healServers();
+    }
+
+    private void changeMember(String change) {
+        healServers();
+        switch (change) {
+            case "leave" -> bob.setMembership(room, bob, change);
+            case "ban" -> creator.setMembership(room, bob, change);
+            default -> setName("Day Nurse");
+        }
+        healServers();
+    }
+
+    private List<String> listNames(JsonNode state) {
+        return state.valueStream().filter(event -> event.get("state_key").stringValue().equals(bob.id())).map(SenderNameTest::getName).toList();
+    }
+
+    private static String getName(JsonNode event) {
+        return event.at("/content/displayname").stringValue("");
+    }
+}
