@@ -126,7 +126,7 @@ class CatchUpTest {
         ApiFixture.runOnLoop(() -> server.rooms.authorEvent(server.getRoom(roomId), join));
         String path = "/rooms/" + roomId + "/state/m.room.member/" + bob.id;
 
-        // Three polls of ProfileRecovery.
+        // Three polls of ProfileUpdates.
         Thread.sleep(1500);
         assertThat(alice.get(path).assertOk().has("displayname")).isFalse();
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -36,7 +37,7 @@ public final class Profiles {
     private final Accounts accounts;
     private final RemoteQueries queries;
     private final JsonTable profiles;
-    private final ProfileRecovery recovery;
+    private final ProfileUpdates updates;
     private final Map<String, Propagation> propagationsByUser = new HashMap<>();
 
     public Profiles(ServerContext context, RoomAccess rooms, Accounts accounts, RemoteQueries queries) {
@@ -44,7 +45,7 @@ public final class Profiles {
         this.accounts = accounts;
         this.queries = queries;
         profiles = new JsonTable(context.store(), Table.PROFILES);
-        recovery = new ProfileRecovery(context, this::updateMemberEvent);
+        updates = new ProfileUpdates(context, this::updateMemberEvent);
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
             if (!accounts.hasUser(userId)) {
@@ -124,20 +125,25 @@ public final class Profiles {
             routes.admitBulkEvents(session, joinedRooms.size());
             profiles.put(profile, userId);
         }
-        recovery.handleProfileChanged(userId);
-        if (joinedRooms.isEmpty()) {
+        List<Room> outdatedRooms = joinedRooms.stream().filter(room -> isOutdated(room, userId, profile)).toList();
+updates.recordChange(userId, outdatedRooms);
+if (outdatedRooms.isEmpty()) {
             return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
         }
         Propagation propagation = propagationsByUser.computeIfAbsent(userId, Propagation::new);
-        propagation.addRooms(joinedRooms, request.getExecutor());
+        propagation.addRooms(outdatedRooms, request.getExecutor());
         return propagation.response;
+    }
+
+    private static boolean isOutdated(Room room, String userId, ObjectNode profile) {
+        return !RoomAccess.getStateContent(room, EventTypes.MEMBER, userId).path(DISPLAY_NAME).equals(profile.path(DISPLAY_NAME));
     }
 
     private void updateMemberEvent(Room room, String userId) {
         ObjectNode profile = getLocalProfile(userId);
-        ObjectNode current = RoomAccess.getStateContent(room, EventTypes.MEMBER, userId);
+        
         if (RoomAccess.isJoined(room, userId)
-                && !current.path(DISPLAY_NAME).equals(profile.path(DISPLAY_NAME))
+                && isOutdated(room, userId, profile)
                 && !accounts.isLocked(userId)) {
             try {
                 rooms.authorEvent(
@@ -145,7 +151,7 @@ public final class Profiles {
                         userId,
                         EventTypes.MEMBER,
                         userId,
-                        current.retain("membership").setAll(profile));
+                        JsonFields.createObject().put("membership", Membership.JOIN.getJsonValue()).setAll(profile));
             } catch (UnauthorizedException _) {
                 // The room's join rule permits no join event, so the old name stays in this room.
             }
@@ -169,12 +175,10 @@ public final class Profiles {
             this.userId = userId;
         }
 
-        void addRooms(List<Room> joinedRooms, Executor executor) {
-            for (Room room : joinedRooms.stream().filter(pendingRooms::add).toList()) {
+        void addRooms(List<Room> outdatedRooms, Executor executor) { for (Room room : outdatedRooms.stream().filter(pendingRooms::add).toList()) {
                 executor.execute(() -> {
                     var _ = CompletableFuture.completedFuture(room.getId())
-                            .thenCompose(rooms::prepareRoom)
-                            .thenRun(() -> updateMemberEvent(room, userId))
+                            .thenCompose(roomId -> updates.updateMember(userId, roomId))
                             .whenComplete((_, failure) -> finishRoom(room, failure));
                 });
             }

@@ -1,0 +1,149 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The stored list of member events that still need their user's profile. It completes a change that a restart or a failure
+ * has interrupted, and applies one from the time of a recovery to the member events that return after it.
+ */
+final class ProfileUpdates {
+    // The first strings of the keys. No user ID equals them, because data format 6 had these rows among the profiles.
+    private static final String USER_PREFIX = "changed";
+    private static final String MEMBER_PREFIX = "returned";
+
+    private static final long POLL_MILLIS = 500;
+    private static final int MAX_UPDATES_PER_POLL = 64;
+
+    private record Member(String userId, RoomId roomId) {
+        static Member fromJson(ObjectNode json) {
+            return new Member(json.get("user_id").stringValue(), RoomId.parse(json.get("room_id").stringValue()));
+        }
+
+        String[] createKey() {
+            return new String[] {MEMBER_PREFIX, userId, roomId.toString()};
+        }
+    }
+
+    private final ServerContext context;
+    private final RecoveryGate recovery;
+    private final JsonTable table;
+    private final BiConsumer<Room, String> memberUpdater;
+    private final Set<String> changedUserIds = new HashSet<>();
+
+    /** The length of the room's log at the profile change, or 0 for a returned event. */
+    private final Map<Member, Integer> roomLengthsByMember = new LinkedHashMap<>();
+
+    private final Set<Member> runningUpdates = new HashSet<>();
+    private boolean pollScheduled;
+
+    /** {@code memberUpdater} copies the profile of a user into that user's member event in a room. */
+    ProfileUpdates(ServerContext context, BiConsumer<Room, String> memberUpdater) {
+        this.context = context;
+        this.memberUpdater = memberUpdater;
+        recovery = context.gateway().getRecovery();
+        table = new JsonTable(context.store(), Table.PROFILE_UPDATES);
+        moveFormat6Rows(new JsonTable(context.store(), Table.PROFILES));
+        table.forEach(json -> changedUserIds.add(json.get("user_id").stringValue()), USER_PREFIX);
+        table.forEach(json -> roomLengthsByMember.put(Member.fromJson(json), json.path("room_length").intValue(0)), MEMBER_PREFIX);
+        context.rooms().addTypeListener(EventTypes.MEMBER, (room, event) -> {
+            String userId = event.getBody().stateKey();
+            if (userId != null && changedUserIds.contains(userId)) {
+                addMember(new Member(userId, room.getId()), 0);
+            }
+        });
+        schedulePoll();
+    }
+
+    private void moveFormat6Rows(JsonTable profiles) {
+        for (String prefix : List.of(USER_PREFIX, MEMBER_PREFIX)) {
+            for (ObjectNode json : profiles.list(prefix)) {
+                String[] key = json.has("room_id") ? Member.fromJson(json).createKey() : new String[] {prefix, json.get("user_id").stringValue()};
+                table.put(json, key);
+                profiles.delete(key);
+            }
+        }
+    }
+
+    /** Call it in the task that stores the profile, so that both commit together. */
+    void recordChange(String userId, List<Room> joinedRooms) {
+        if (mayRoomsReturn() && changedUserIds.add(userId)) {
+            table.put(JsonFields.createObject().put("user_id", userId), USER_PREFIX, userId);
+        }
+        joinedRooms.forEach(room -> addMember(new Member(userId, room.getId()), room.getLength()));
+        schedulePoll();
+    }
+
+    /** Performs the pending update of one member event, if there is one. After a failure it stays pending. */
+    CompletableFuture<Void> updateMember(String userId, RoomId roomId) {
+        Member member = new Member(userId, roomId);
+        return context.gateway().prepareSend(roomId).thenRun(() -> {
+            Integer roomLength = roomLengthsByMember.get(member);
+            Room room = context.rooms().findRoom(roomId);
+            if (roomLength != null && room != null && !hasLaterMemberEvent(room, userId, roomLength)) {
+                memberUpdater.accept(room, userId);
+            }
+            roomLengthsByMember.remove(member);
+            table.delete(member.createKey());
+        });
+    }
+
+    /** A member event that a client has written after the change may hold a name for that room. */
+    private boolean hasLaterMemberEvent(Room room, String userId, int roomLength) {
+        StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return event != null && event.getPosition() >= roomLength && recovery.isAuthoredSinceStart(room, event.getPosition());
+    }
+
+    private void addMember(Member member, int roomLength) {
+        roomLengthsByMember.put(member, roomLength);
+        table.put(JsonFields.createObject().put("user_id", member.userId).put("room_id", member.roomId.toString()).put("room_length", roomLength), member.createKey());
+    }
+
+    private boolean mayRoomsReturn() {
+        return recovery.mayLackEvents(null) || !recovery.getStatus().uncomparedServerNames().isEmpty();
+    }
+
+    private void schedulePoll() {
+        if (!pollScheduled && !(changedUserIds.isEmpty() && roomLengthsByMember.isEmpty())) {
+            pollScheduled = true;
+            var _ = context.eventLoop().schedule(this::pollMembers, POLL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void pollMembers() {
+        pollScheduled = false;
+        // A part of the history may end with a join whose leave an uncompared server holds. A new join would undo that.
+        List<Member> dueMembers = roomLengthsByMember.keySet().stream()
+                .filter(member -> !runningUpdates.contains(member)
+                        && recovery.isReady(member.roomId)
+                        && !recovery.isRecovering(member.roomId)
+                        && !recovery.mayLackEvents(member.roomId))
+                .limit(context.commitGate().isStorageAvailable() ? MAX_UPDATES_PER_POLL : 0)
+                .toList();
+        runningUpdates.addAll(dueMembers);
+        for (Member member : dueMembers) {
+            var _ = updateMember(member.userId, member.roomId).whenComplete((_, _) -> runningUpdates.remove(member));
+        }
+        if (roomLengthsByMember.isEmpty() && !mayRoomsReturn()) {
+            changedUserIds.forEach(userId -> table.delete(USER_PREFIX, userId));
+            changedUserIds.clear();
+        }
+        schedulePoll();
+    }
+}
