@@ -346,7 +346,6 @@ public final class Node implements Protocol, RoomGateway {
         return invites.listInvites(userId);
     }
 
-
     @Override
     public List<RoomId> listInviteRoomIds(String userId) {
         return invites.listRoomIds(userId);

@@ -41,8 +41,6 @@ public interface RoomGateway {
     /** Returns the invites of {@code userId} that other servers delivered to rooms without a joined local user. */
     List<RemoteInvite> getInvites(String userId);
 
-
-
     /** Returns the rooms for which other servers have reported a pending or a recently ended invite of {@code userId}. */
     List<RoomId> listInviteRoomIds(String userId);
 

@@ -162,6 +162,11 @@ public final class Retractions {
         }
     }
 
+    /** Lists an event whose redaction has stopped taking effect. While it is shown in full, the entry only causes a recount. */
+    public void addRestoredEvent(int position) {
+        appendRetraction(new Retraction(position, position));
+    }
+
     /** Records that a timeline omits the void {@code event}, if the cause is a provisional seal. */
     void addOmittedEvent(StoredEvent event) {
         int sealPosition = isRetractable(event) ? seals.findProvisionalSealPosition(event) : -1;

@@ -84,6 +84,11 @@ public final class RoomView {
         return ancestry.isInPast(room, event, descendantPosition);
     }
 
+    /** Returns a position below which every event is an ancestor of the event at {@code descendantPosition}. */
+    public int findFirstGapBound(int descendantPosition) {
+        return ancestry.findFirstGapBound(room, descendantPosition);
+    }
+
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
         return new ReadAccess(visibilitySettings, ancestry, userId, restricted, false);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;

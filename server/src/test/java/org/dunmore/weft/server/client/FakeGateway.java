@@ -88,7 +88,6 @@ final class FakeGateway implements RoomGateway {
         });
     }
 
-
     @Override
     public List<RemoteInvite> getInvites(String userId) {
         return hidesInvites ? List.of() : invitesByUser.getOrDefault(userId, List.of());

@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URLEncoder;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,6 +49,63 @@ class NotificationCountTest {
         sendMessage(isFromOwner ? owner : member, content);
 
         assertCounts(notificationCount, highlightCount, noticeCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            0 | 0 | send/m.room.message/t   | {<edit>}
+            1 | 1 | send/m.room.message/t   | {<edit>,<mention>}
+            1 | 1 | send/m.room.message/t   | {<edit>,'m.mentions':{'room':true}}
+            0 | 0 | send/m.room.message/t   | {<edit>,'m.new_content':{<mention>}}
+            0 | 0 | send/m.room.message/t   | {<edit>,<mention>,'msgtype':'m.notice'}
+            1 | 0 | send/m.room.encrypted/t | {}
+            0 | 0 | send/m.sticker/t        | {}
+            1 | 1 | send/m.sticker/t        | {<mention>}
+            0 | 0 | send/m.sticker/t        | {'m.mentions':{'user_ids':'@bo:b.test'}}
+            1 | 1 | send/m.reaction/t       | {<mention>}
+            1 | 0 | send/m.call.invite/t    | {}
+            0 | 0 | send/m.call.invite/t    | {<edit>}
+            1 | 1 | state/m.room.tombstone  | {}
+            0 | 0 | state/m.room.tombstone/x | {}
+            0 | 0 | send/m.room.tombstone/t | {}
+            1 | 1 | state/m.room.topic      | {<mention>}
+            1 | 0 | state/m.room.message    | {}
+            0 | 0 | state/m.room.member/@owner:a.test | {'membership':'join',<mention>}
+            """)
+    void everyEventTypeFollowsThePushRules(int notificationCount, int highlightCount, String path, String template) {
+        String originalId = sendMessage(owner, MENTION);
+        assertCounts(1, 1, 0);
+        bo.post("/rooms/" + roomId + "/receipt/m.read/" + originalId, "{}").assertOk();
+        String filter = URLEncoder.encode("{\"room\":{\"timeline\":{\"types\":[]}}}", UTF_8);
+        String since = bo.get("/sync").getString("next_batch");
+        String content = template.replace("<mention>", "'m.mentions':{'user_ids':['@bo:b.test','@owner:a.test']}")
+                .replace("<edit>", "'m.relates_to':{'rel_type':'m.replace','event_id':'" + originalId + "'}");
+
+        owner.put("/rooms/" + roomId + "/" + path, content).assertOk();
+
+        assertCounts(notificationCount, highlightCount, 0);
+        assertThat(bo.get("/sync?since=" + since + "&filter=" + filter)
+                        .assertOk()
+                        .findPath("notification_count")
+                        .intValue(0))
+                .isEqualTo(notificationCount);
+        assertThat(owner.get("/sync").assertOk().findPath("notification_count").intValue())
+                .isZero();
+    }
+
+    @Test
+    void mentionInAnEditIsReadWithTheThreadOfItsMessage() {
+        String relation = "'m.relates_to':{'rel_type':'%s','event_id':'%s'}";
+        String rootId = sendMessage(owner, NOTICE);
+        String replyId = sendMessage(owner, "{" + relation.formatted("m.thread", rootId) + "}");
+        String editId =
+                sendMessage(owner, "{'m.mentions':{'room':true}," + relation.formatted("m.replace", replyId) + "}");
+        assertCounts(2, 1, 1);
+
+        bo.post("/rooms/" + roomId + "/receipt/m.read/" + editId, "{'thread_id':'" + rootId + "'}")
+                .assertOk();
+
+        assertCounts(0, 0, 1);
     }
 
     @Test

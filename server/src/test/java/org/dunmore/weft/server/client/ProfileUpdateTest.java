@@ -19,7 +19,8 @@ class ProfileUpdateTest {
     private final ApiFixture server = new ApiFixture("a.test");
     private final User amal = server.registerUser("amal");
     private final String path = "/profile/" + amal.id + "/displayname";
-    private final List<String> roomIds = Stream.generate(() -> amal.createRoom("{}")).limit(70).toList();
+    private final List<String> roomIds =
+            Stream.generate(() -> amal.createRoom("{}")).limit(70).toList();
 
     @BeforeEach
     void setName() {
@@ -37,14 +38,17 @@ class ProfileUpdateTest {
         assertThat(amal.get(path).body().toString()).doesNotContain("Old Name");
         assertThat(reply).isNotDone();
 
-        ApiFixture restarted = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(new ApiFixture(server, server.store))).join();
+        ApiFixture restarted = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
 
         awaitMemberContent(restarted, expectedContent);
     }
 
     @Test
     void failedRoomIsUpdatedLater() throws InterruptedException {
-        server.gateway.sendReadiness = CompletableFuture.failedFuture(new MatrixException(507, "M_UNKNOWN", "the disk is full"));
+        server.gateway.sendReadiness =
+                CompletableFuture.failedFuture(new MatrixException(507, "M_UNKNOWN", "the disk is full"));
         amal.put(path, "{'displayname':'New Name'}").assertError(507, "M_UNKNOWN");
 
         ApiFixture.runOnLoop(() -> server.gateway.sendReadiness = CompletableFuture.completedFuture(null));

@@ -71,15 +71,20 @@ class UserDataTest {
 
     @Test
     void staleDeviceDoesNotMoveTheFullyReadMarkerBackward() {
-        List<String> eventIds = Stream.of("one", "two", "three", "four").map(text -> bo.sendText(roomId, text).getString("event_id")).toList();
+        List<String> eventIds = Stream.of("one", "two", "three", "four")
+                .map(text -> bo.sendText(roomId, text).getString("event_id"))
+                .toList();
         int expectedIndex = 0;
         for (int index : List.of(2, 0, 1, 3, 2)) {
-            amal.post(roomPath + "/read_markers", "{'m.fully_read':'" + eventIds.get(index) + "'}").assertOk();
+            amal.post(roomPath + "/read_markers", "{'m.fully_read':'" + eventIds.get(index) + "'}")
+                    .assertOk();
             server.restartServer();
-            amal.post(roomPath + "/receipt/m.fully_read/" + eventIds.getFirst(), "{}").assertOk();
+            amal.post(roomPath + "/receipt/m.fully_read/" + eventIds.getFirst(), "{}")
+                    .assertOk();
 
             expectedIndex = Math.max(expectedIndex, index);
-            amal.get(userPath + roomPath + "/account_data/m.fully_read").assertBody("{'event_id':'" + eventIds.get(expectedIndex) + "'}");
+            amal.get(userPath + roomPath + "/account_data/m.fully_read")
+                    .assertBody("{'event_id':'" + eventIds.get(expectedIndex) + "'}");
         }
     }
 

@@ -33,7 +33,9 @@ final class ProfileUpdates {
 
     private record Member(String userId, RoomId roomId) {
         static Member fromJson(ObjectNode json) {
-            return new Member(json.get("user_id").stringValue(), RoomId.parse(json.get("room_id").stringValue()));
+            return new Member(
+                    json.get("user_id").stringValue(),
+                    RoomId.parse(json.get("room_id").stringValue()));
         }
 
         String[] createKey() {
@@ -61,7 +63,10 @@ final class ProfileUpdates {
         table = new JsonTable(context.store(), Table.PROFILE_UPDATES);
         moveFormat6Rows(new JsonTable(context.store(), Table.PROFILES));
         table.forEach(json -> changedUserIds.add(json.get("user_id").stringValue()), USER_PREFIX);
-        table.forEach(json -> roomLengthsByMember.put(Member.fromJson(json), json.path("room_length").intValue(0)), MEMBER_PREFIX);
+        table.forEach(
+                json -> roomLengthsByMember.put(
+                        Member.fromJson(json), json.path("room_length").intValue(0)),
+                MEMBER_PREFIX);
         context.rooms().addTypeListener(EventTypes.MEMBER, (room, event) -> {
             String userId = event.getBody().stateKey();
             if (userId != null && changedUserIds.contains(userId)) {
@@ -74,7 +79,9 @@ final class ProfileUpdates {
     private void moveFormat6Rows(JsonTable profiles) {
         for (String prefix : List.of(USER_PREFIX, MEMBER_PREFIX)) {
             for (ObjectNode json : profiles.list(prefix)) {
-                String[] key = json.has("room_id") ? Member.fromJson(json).createKey() : new String[] {prefix, json.get("user_id").stringValue()};
+                String[] key = json.has("room_id")
+                        ? Member.fromJson(json).createKey()
+                        : new String[] {prefix, json.get("user_id").stringValue()};
                 table.put(json, key);
                 profiles.delete(key);
             }
@@ -107,16 +114,24 @@ final class ProfileUpdates {
     /** A member event that a client has written after the change may hold a name for that room. */
     private boolean hasLaterMemberEvent(Room room, String userId, int roomLength) {
         StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        return event != null && event.getPosition() >= roomLength && recovery.isAuthoredSinceStart(room, event.getPosition());
+        return event != null
+                && event.getPosition() >= roomLength
+                && recovery.isAuthoredSinceStart(room, event.getPosition());
     }
 
     private void addMember(Member member, int roomLength) {
         roomLengthsByMember.put(member, roomLength);
-        table.put(JsonFields.createObject().put("user_id", member.userId).put("room_id", member.roomId.toString()).put("room_length", roomLength), member.createKey());
+        table.put(
+                JsonFields.createObject()
+                        .put("user_id", member.userId)
+                        .put("room_id", member.roomId.toString())
+                        .put("room_length", roomLength),
+                member.createKey());
     }
 
     private boolean mayRoomsReturn() {
-        return recovery.mayLackEvents(null) || !recovery.getStatus().uncomparedServerNames().isEmpty();
+        return recovery.mayLackEvents(null)
+                || !recovery.getStatus().uncomparedServerNames().isEmpty();
     }
 
     private void schedulePoll() {

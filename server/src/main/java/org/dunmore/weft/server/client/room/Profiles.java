@@ -125,9 +125,11 @@ public final class Profiles {
             routes.admitBulkEvents(session, joinedRooms.size());
             profiles.put(profile, userId);
         }
-        List<Room> outdatedRooms = joinedRooms.stream().filter(room -> isOutdated(room, userId, profile)).toList();
-updates.recordChange(userId, outdatedRooms);
-if (outdatedRooms.isEmpty()) {
+        List<Room> outdatedRooms = joinedRooms.stream()
+                .filter(room -> isOutdated(room, userId, profile))
+                .toList();
+        updates.recordChange(userId, outdatedRooms);
+        if (outdatedRooms.isEmpty()) {
             return CompletableFuture.completedFuture(Response.EMPTY_OBJECT);
         }
         Propagation propagation = propagationsByUser.computeIfAbsent(userId, Propagation::new);
@@ -136,22 +138,24 @@ if (outdatedRooms.isEmpty()) {
     }
 
     private static boolean isOutdated(Room room, String userId, ObjectNode profile) {
-        return !RoomAccess.getStateContent(room, EventTypes.MEMBER, userId).path(DISPLAY_NAME).equals(profile.path(DISPLAY_NAME));
+        return !RoomAccess.getStateContent(room, EventTypes.MEMBER, userId)
+                .path(DISPLAY_NAME)
+                .equals(profile.path(DISPLAY_NAME));
     }
 
     private void updateMemberEvent(Room room, String userId) {
         ObjectNode profile = getLocalProfile(userId);
-        
-        if (RoomAccess.isJoined(room, userId)
-                && isOutdated(room, userId, profile)
-                && !accounts.isLocked(userId)) {
+
+        if (RoomAccess.isJoined(room, userId) && isOutdated(room, userId, profile) && !accounts.isLocked(userId)) {
             try {
                 rooms.authorEvent(
                         room,
                         userId,
                         EventTypes.MEMBER,
                         userId,
-                        JsonFields.createObject().put("membership", Membership.JOIN.getJsonValue()).setAll(profile));
+                        JsonFields.createObject()
+                                .put("membership", Membership.JOIN.getJsonValue())
+                                .setAll(profile));
             } catch (UnauthorizedException _) {
                 // The room's join rule permits no join event, so the old name stays in this room.
             }
@@ -175,7 +179,8 @@ if (outdatedRooms.isEmpty()) {
             this.userId = userId;
         }
 
-        void addRooms(List<Room> outdatedRooms, Executor executor) { for (Room room : outdatedRooms.stream().filter(pendingRooms::add).toList()) {
+        void addRooms(List<Room> outdatedRooms, Executor executor) {
+            for (Room room : outdatedRooms.stream().filter(pendingRooms::add).toList()) {
                 executor.execute(() -> {
                     var _ = CompletableFuture.completedFuture(room.getId())
                             .thenCompose(roomId -> updates.updateMember(userId, roomId))

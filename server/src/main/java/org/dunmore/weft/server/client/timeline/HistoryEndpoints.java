@@ -47,13 +47,17 @@ final class HistoryEndpoints {
                         direction.equals("b") ? reader.getRoom().getLength() : 0)
                 : from;
         String startText = Objects.requireNonNullElse(request.findQueryParameter("from"), start.formatToken(reader));
-        return runScans(request, reader, List.of(scan))
-                .thenCompose(scanReader -> {
+        return runScans(request, reader, List.of(scan)).thenCompose(scanReader -> {
             if (!filter.lazyLoadMembers()) {
                 return CompletableFuture.completedFuture(renderMessages(scanReader, startText, scan, null));
             }
             SenderMembers members = new SenderMembers(scan.getEvents());
-            return runSlices(request, reader, latestReader -> members.readSlice(reader.getRoom()) ? renderMessages(latestReader, startText, scan, members) : null);
+            return runSlices(
+                    request,
+                    reader,
+                    latestReader -> members.readSlice(reader.getRoom())
+                            ? renderMessages(latestReader, startText, scan, members)
+                            : null);
         });
     }
 
@@ -154,7 +158,9 @@ final class HistoryEndpoints {
         return Response.fromJson(output.getBytes().toByteArray());
     }
 
-    private static Response renderMessages(RoomReader reader, String start, HistoryScan scan, @Nullable SenderMembers members) { JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
+    private static Response renderMessages(
+            RoomReader reader, String start, HistoryScan scan, @Nullable SenderMembers members) {
+        JsonOutput output = new JsonOutput(4096).beginObject().writeString("start", start);
         // nheko discards a page without "end", so only an empty page ends the history.
         if (!scan.isExhausted() || !scan.getEvents().isEmpty()) {
             output.writeString("end", scan.getCursor().formatToken(reader));
@@ -167,7 +173,8 @@ final class HistoryEndpoints {
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
         if (members != null && reader.access().canReadRoom()) {
             output.beginArray("state");
-            for (StateEvent member : members.getMembers()) { if ( output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
+            for (StateEvent member : members.getMembers()) {
+                if (output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
                     reader.writeRoomEvent(reader.readStateEvent(member.getPosition()), output);
                 }
             }

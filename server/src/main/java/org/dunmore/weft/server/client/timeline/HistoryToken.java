@@ -158,7 +158,10 @@ record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound
                 && !beforeAnchor
                 && readLength != NO_BOUND
                 && readLength < room.getLength()
-                && !reader.view().getOrder().readPositions(room.findPosition(anchor), true, readLength, room.getLength(), 1).isEmpty();
+                && !reader.view()
+                        .getOrder()
+                        .readPositions(room.findPosition(anchor), true, readLength, room.getLength(), 1)
+                        .isEmpty();
         return hasPassedEvent ? readLength : room.getLength();
     }
 

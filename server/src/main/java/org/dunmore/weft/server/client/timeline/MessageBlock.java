@@ -15,6 +15,10 @@ final class MessageBlock {
     static final int CAPACITY = 1024;
     static final int KEEPS_UNREAD_FLAG = 1 << 30;
     static final int ALL_USERS = 1 << 30;
+    static final int HIGHLIGHT_FLAG = 1 << 29;
+
+    /** Part of the stored hash, so that a block of other counting rules is built again. Data format 6 had 0. */
+    private static final long RULES_VERSION = 1;
 
     private static final int OVERHEAD_BYTES = 512;
     private static final int ENTRY_BYTES = 16;
@@ -22,21 +26,24 @@ final class MessageBlock {
     /** Identifies the seals under which the events were read. */
     final long sealHash;
 
-    /** The messages that are shown with their content. */
+    /** The events that count for every user but their sender. */
     final BitSet messages = new BitSet(0);
 
     /** The {@link #messages} that notify nobody. */
     final BitSet notices = new BitSet(0);
 
-    /** Pairs of the offset of a message and the index of the state key of a local user whom it mentions, or {@link #ALL_USERS}. */
+    /**
+     * Pairs of the offset of an event and a local user whom it notifies: the index of the state key or {@link #ALL_USERS},
+     * plus {@link #HIGHLIGHT_FLAG} for a highlight.
+     */
     final IntList mentions = new IntArrayList(0);
 
     /** For each reply in a thread, the position of the thread's root. */
     final Int2IntMap threadRoots = new Int2IntOpenHashMap(0);
 
     /**
-     * For each message of a local user, redacted or not, the index of the sender's state key, plus {@link
-     * #KEEPS_UNREAD_FLAG} if the message marks nothing as read.
+     * For each message or counted event of a local user, redacted or not, the index of the sender's state key, plus {@link
+     * #KEEPS_UNREAD_FLAG} if it marks nothing as read.
      */
     final Int2IntMap localSenders = new Int2IntOpenHashMap(0);
 
@@ -50,10 +57,13 @@ final class MessageBlock {
         this.sealHash = sealHash;
     }
 
-    /** Returns null for a block of data format 5 or earlier, which lacks the notices and mentions. */
-    static @Nullable MessageBlock decode(byte[] bytes) {
+    /** Returns null for a block that was built under other seals or rules. */
+    static @Nullable MessageBlock decode(byte[] bytes, long sealHash) {
         ByteReader reader = new ByteReader(bytes);
-        MessageBlock block = new MessageBlock(reader.readLong());
+        if (reader.readLong() != sealHash + RULES_VERSION) {
+            return null;
+        }
+        MessageBlock block = new MessageBlock(sealHash);
         block.length = CAPACITY;
         block.messages.or(BitSet.valueOf(reader.readSizedBytes(CAPACITY / Byte.SIZE, "messages")));
         for (Int2IntMap map : block.listMaps()) {
@@ -61,9 +71,7 @@ final class MessageBlock {
                 map.put(reader.readVarint(), reader.readVarint());
             }
         }
-        if (reader.getRemaining() == 0) {
-            return null;
-        }
+
         block.notices.or(BitSet.valueOf(reader.readSizedBytes(CAPACITY / Byte.SIZE, "notices")));
         while (reader.getRemaining() > 0) {
             block.mentions.add(reader.readVarint());
@@ -71,11 +79,14 @@ final class MessageBlock {
         return block;
     }
 
-    /** Returns the offsets of the messages that mention the user whose state key has {@code userIndex}. */
-    BitSet findMentions(int userIndex) {
+    /** Returns the offsets of the {@link #mentions} of the user with {@code userIndex} that have all {@code requiredFlags}. */
+    BitSet findMentions(int userIndex, int requiredFlags) {
         BitSet offsets = new BitSet(0);
         for (int index = 0; index < mentions.size(); index += 2) {
-            if (mentions.getInt(index + 1) == userIndex || mentions.getInt(index + 1) == ALL_USERS) {
+            int mention = mentions.getInt(index + 1);
+            int mentionedIndex = mention & ~HIGHLIGHT_FLAG;
+            if ((mention & requiredFlags) == requiredFlags
+                    && (mentionedIndex == userIndex || mentionedIndex == ALL_USERS)) {
                 offsets.set(mentions.getInt(index));
             }
         }
@@ -84,7 +95,8 @@ final class MessageBlock {
 
     /** Encodes a full block. */
     byte[] encode() {
-        ByteWriter writer = new ByteWriter().writeLong(sealHash).writeSizedBytes(messages.toByteArray());
+        ByteWriter writer =
+                new ByteWriter().writeLong(sealHash + RULES_VERSION).writeSizedBytes(messages.toByteArray());
         for (Int2IntMap map : listMaps()) {
             writer.writeList(
                     map.int2IntEntrySet(),

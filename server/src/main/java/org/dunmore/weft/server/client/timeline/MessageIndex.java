@@ -2,10 +2,9 @@ package org.dunmore.weft.server.client.timeline;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -28,14 +27,14 @@ import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.client.push.PushEvent;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
 final class MessageIndex {
-    /** Stands for the thread of an edit, which is no message of any thread. */
-    private static final int EDIT = -2;
+    /** Stands for the thread of an event that is no message, such as an edit. */
+    private static final int NO_MESSAGE = -2;
 
     private static final int CACHE_BYTES = 3 << 20;
     private static final int MAX_CONTENT_BYTES_PER_CALL = 1 << 20;
@@ -48,6 +47,7 @@ final class MessageIndex {
     private final RoomView view;
     private final Room room;
     private final String serverName;
+    private final RedactedMessages redactedMessages;
     private RoomState hashedState = RoomState.EMPTY;
     private int hashedFrontier = StateGraph.EMPTY_FRONTIER;
     private long sealHash;
@@ -60,6 +60,7 @@ final class MessageIndex {
         this.view = view;
         this.serverName = serverName;
         room = view.getRoom();
+        redactedMessages = new RedactedMessages(store, view);
     }
 
     /** Returns a cache for the blocks of all rooms. */
@@ -80,13 +81,17 @@ final class MessageIndex {
         }
     }
 
-    static boolean isMessageType(String type) {
+    private static boolean isMessageType(String type) {
         return type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted");
     }
 
     /** Returns a number that changes whenever an indexed message may have been redacted. */
     int getInvalidationCount() {
         return invalidationCount;
+    }
+
+    RedactedMessages getRedactedMessages() {
+        return redactedMessages;
     }
 
     long getBuiltBlockCount() {
@@ -121,7 +126,7 @@ final class MessageIndex {
         cache.remove(room.getNumber(), blockIndex);
         if (block == null && isFull(blockIndex)) {
             byte[] stored = store.get(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex));
-            block = stored == null ? null : MessageBlock.decode(stored);
+            block = stored == null ? null : MessageBlock.decode(stored, getSealHash());
         }
         if (block == null || block.sealHash != getSealHash()) {
             block = new MessageBlock(getSealHash());
@@ -187,7 +192,7 @@ final class MessageIndex {
 
     /** Returns the bytes of content that it read. */
     private int addEvent(MessageBlock block, StoredEvent event, ViewDependencies dependencies) {
-        if (!event.isAccepted() || event.isMerge() || event.isState()) {
+        if (!event.isAccepted() || event.isMerge()) {
             return 0;
         }
         boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
@@ -196,55 +201,84 @@ final class MessageIndex {
             block.messages.set(block.length);
             return 0;
         }
-        ShownEvent shown = view.showEvent(event.getPosition(), dependencies);
-        EventBody body = shown == null ? event.getBody() : shown.body();
-        if (shown == null || !isMessageType(body.type())) {
-            int targetPosition = findTargetPosition(body);
-            if (targetPosition >= 0) {
-                block.redactionTargets.put(block.length, targetPosition);
-            }
+        EventBody body = event.getBody();
+        int targetPosition = event.isState() ? -1 : findTargetPosition(body);
+        if (targetPosition >= 0) {
+            block.redactionTargets.put(block.length, targetPosition);
+        }
+        PushEvent pushEvent = PushEvent.fromBody(body, () -> mayMentionRoom(event));
+        PushRules.Outcome outcome = PushRules.evaluateRules(pushEvent, null);
+        IntList mentions = listMentions(pushEvent, outcome);
+        int rootPosition = !event.isState() && isMessageType(body.type()) ? findThreadRoot(event, body) : NO_MESSAGE;
+        boolean isMessage = rootPosition != NO_MESSAGE;
+        ShownEvent shown = isMessage || outcome != PushRules.Outcome.NONE || !mentions.isEmpty()
+                ? view.showEvent(event.getPosition(), dependencies)
+                : null;
+        if (shown == null) {
             return body.content().length;
         }
-        int rootPosition = findThreadRoot(event, body);
-        if (rootPosition == EDIT) {
-            return body.content().length;
-        }
-        if (isLocal) {
-            int userIndex =
-                    requireNonNull(room.getStateGraph().findUser(body.sender())).index();
-            block.localSenders.put(block.length, userIndex | (keepsUnread(event) ? MessageBlock.KEEPS_UNREAD_FLAG : 0));
+        StateKey sender = isLocal ? room.getStateGraph().findUser(body.sender()) : null;
+        if (sender != null) {
+            block.localSenders.put(
+                    block.length,
+                    sender.index() | (!isMessage || keepsUnread(event) ? MessageBlock.KEEPS_UNREAD_FLAG : 0));
         }
         if (shown.redaction() == null) {
-            block.messages.set(block.length);
-            if (!event.isFlatText()) {
-                addNotifications(block, event, Contents.parseContent(body));
-            }
+            block.messages.set(block.length, isMessage || outcome != PushRules.Outcome.NONE);
+            block.notices.set(block.length, isMessage && outcome == PushRules.Outcome.NONE);
+            mentions.forEach((int mention) -> block.mentions.addAll(IntList.of(block.length, mention)));
+        } else {
+            redactedMessages.addMessage(event, shown.redaction());
         }
+        rootPosition = isMessage ? rootPosition : findRelatedThreadRoot(body);
         if (rootPosition != ReadMarker.MAIN_TIMELINE) {
             block.threadRoots.put(block.length, rootPosition);
         }
         return body.content().length;
     }
 
-    /** Applies the predefined push rules for notices and mentions. */
-    private void addNotifications(MessageBlock block, StoredEvent event, ObjectNode content) {
-        if (content.path("msgtype").stringValue("").equals("m.notice")) {
-            block.notices.set(block.length);
-            return;
+    /** Returns the values for {@link MessageBlock#mentions}. {@code commonOutcome} is that of a user whom the event does not name. */
+    private IntList listMentions(PushEvent event, PushRules.Outcome commonOutcome) {
+        if (commonOutcome == PushRules.Outcome.HIGHLIGHT) {
+            return IntList.of(MessageBlock.ALL_USERS | MessageBlock.HIGHLIGHT_FLAG);
         }
-        JsonNode mentions = content.path("m.mentions");
-        JsonNode userIds = mentions.path("user_ids");
-        IntStream userIndexes = mentions.path("room").booleanValue(false) && mayMentionRoom(event)
-                ? IntStream.of(MessageBlock.ALL_USERS)
-                : (userIds.isArray() ? userIds.valueStream() : Stream.<JsonNode>empty())
-                        .map(userId -> userId.stringValue(""))
-                        .filter(userId -> Identifiers.isUserOfServer(userId, serverName))
-                        .map(room.getStateGraph()::findUser)
-                        .filter(Objects::nonNull)
-                        .mapToInt(StateKey::index)
-                        .distinct()
-                        .limit(MAX_MENTIONS_PER_MESSAGE);
-        userIndexes.forEach(userIndex -> block.mentions.addAll(IntList.of(block.length, userIndex)));
+        IntList mentions = new IntArrayList(0);
+        PushRules.streamNamedUsers(event)
+                .filter(userId -> Identifiers.isUserOfServer(userId, serverName)
+                        && room.getStateGraph().namesUser(userId))
+                .distinct()
+                .limit(MAX_MENTIONS_PER_MESSAGE)
+                .forEach(userId -> {
+                    PushRules.Outcome outcome = PushRules.evaluateRules(event, userId);
+                    if (outcome != commonOutcome) {
+                        int userIndex = requireNonNull(room.getStateGraph().findUser(userId))
+                                .index();
+                        mentions.add(
+                                userIndex | (outcome == PushRules.Outcome.HIGHLIGHT ? MessageBlock.HIGHLIGHT_FLAG : 0));
+                    }
+                });
+        return mentions;
+    }
+
+    /** Returns whether the arrival of {@code event} may change the counts of {@code userId}. */
+    boolean mayChangeCounts(StoredEvent event, String userId) {
+        return isMessageType(event.getType())
+                || event.getType().equals(EventTypes.REDACTION)
+                || PushRules.evaluateRules(PushEvent.fromBody(event.getBody(), () -> mayMentionRoom(event)), userId)
+                        != PushRules.Outcome.NONE;
+    }
+
+    /** An event that is no message, such as an edit, is in the thread that it names, or in that of the event to which it relates. */
+    private int findRelatedThreadRoot(EventBody body) {
+        Relation relation = Relation.fromBody(body);
+        int parentPosition = relation == null || relation.type().equals(Relation.THREAD)
+                ? -1
+                : room.findPosition(relation.parentId());
+        int rootPosition = findThreadRoot(
+                parentPosition < 0
+                        ? relation
+                        : Relation.fromBody(room.getEvent(parentPosition).getBody()));
+        return rootPosition == NO_MESSAGE ? ReadMarker.MAIN_TIMELINE : rootPosition;
     }
 
     private boolean mayMentionRoom(StoredEvent event) {
@@ -259,7 +293,7 @@ final class MessageIndex {
         return targetId == null ? -1 : room.findPosition(targetId);
     }
 
-    /** Returns the position of the root of a message's thread, {@link ReadMarker#MAIN_TIMELINE} or {@link #EDIT}. */
+    /** Returns the position of the root of a message's thread, {@link ReadMarker#MAIN_TIMELINE} or {@link #NO_MESSAGE}. */
     int findThreadRoot(StoredEvent event, EventBody body) {
         byte[] stored = event.getErasure() == null ? null : store.get(createErasedRootKey(event.getPosition()));
         return stored != null ? ByteReader.getInt(stored, 0) : findThreadRoot(Relation.fromBody(body));
@@ -267,7 +301,7 @@ final class MessageIndex {
 
     private int findThreadRoot(@Nullable Relation relation) {
         if (relation != null && relation.type().equals(Relation.REPLACE)) {
-            return EDIT;
+            return NO_MESSAGE;
         }
         int rootPosition = relation != null && relation.type().equals(Relation.THREAD)
                 ? room.findPosition(relation.parentId())

@@ -56,9 +56,12 @@ final class PageSelector {
     /** Returns whether the event at {@code position} is in the range, and ahead of the candidates so far. */
     boolean isCandidate(int position) {
         int logBound = from.token.getLogBound(backward);
-        return position < startLength && (logBound == HistoryToken.NO_BOUND || (position < logBound) == backward)
+        return position < startLength
+                && (logBound == HistoryToken.NO_BOUND || (position < logBound) == backward)
                 && (positions.size() <= limit || compareInPasses(position, positions.lastInt()) < 0)
-                && (from.anchorPosition == HistoryOrder.NO_ANCHOR || position >= passEndPosition || isBeyond(position, from))
+                && (from.anchorPosition == HistoryOrder.NO_ANCHOR
+                        || position >= passEndPosition
+                        || isBeyond(position, from))
                 && (to.token.equals(HistoryToken.UNBOUNDED) || !isBeyond(position, to));
     }
 

@@ -106,9 +106,9 @@ final class RelationEndpoints {
             do {
                 if (!indexed) {
                     indexed = reader.view().getOrder().indexSlice();
-if (indexed) {
-page.startPage(reader);
-}
+                    if (indexed) {
+                        page.startPage(reader);
+                    }
                 } else if (searching) {
                     searching = search.offerCandidates(reader, page);
                 } else if (!writeNextEvent(reader)) {

@@ -272,7 +272,8 @@ final class RoomUpdate {
     /** Returns whether another response would have more for this room, even without a new event. */
     boolean hasBacklog() {
         return cursor.position() < reader.access().getEndPosition()
-                || cursor.hasBacklog(reader.view().getRetractions());
+                || cursor.hasBacklog(reader.view().getRetractions())
+                || syncRoom.messages().getRedactedMessages().isReviewPending();
     }
 
     boolean isEmpty() {
@@ -327,13 +328,15 @@ final class RoomUpdate {
         }
         RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
         if (event != null) {
-            unreadChanged |=
-                    MessageIndex.isMessageType(event.type()) || event.type().equals(EventTypes.REDACTION);
             if (options.showsInTimeline(room.getId(), event)) {
                 timeline.add(event);
                 byteCount += event.json().length;
                 return;
             }
+            unreadChanged = unreadChanged
+                    || syncRoom.messages()
+                            .mayChangeCounts(
+                                    room.getEvent(position), reader.viewer().userId());
         }
         omittedByteCount += reader.countReadBytes(position, event);
     }
@@ -410,6 +413,7 @@ final class RoomUpdate {
             if (retraction.kind() == Retractions.Kind.REDACTION) {
                 usedBytes += RETRACTION_BYTES;
                 if (position < getHeldEndPosition(since)) {
+                    unreadChanged |= reader.access().canSee(position);
                     addRetraction(retraction);
                 }
             } else if (since.hasPassedLiftedEvent(retraction) && reader.access().canSee(position)) {

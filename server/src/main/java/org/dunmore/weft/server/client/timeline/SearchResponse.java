@@ -105,8 +105,8 @@ final class SearchResponse {
             }
         }
         contextScans = List.of();
-contextMembers = null;
-hitIndex++;
+        contextMembers = null;
+        hitIndex++;
     }
 
     /** Returns whether the context of {@code eventId} is complete. */
@@ -121,7 +121,8 @@ hitIndex++;
             return false;
         }
         if (context != null && context.includeProfile() && contextMembers == null) {
-            List<RenderedEvent> events = new ArrayList<>(List.of(requireNonNull(reader.readEvent(reader.getRoom().findPosition(eventId)))));
+            List<RenderedEvent> events = new ArrayList<>(
+                    List.of(requireNonNull(reader.readEvent(reader.getRoom().findPosition(eventId)))));
             contextScans.forEach(contextScan -> events.addAll(contextScan.getEvents()));
             contextMembers = new SenderMembers(events);
         }
@@ -160,8 +161,10 @@ hitIndex++;
     private void writeProfiles(RoomReader reader, SenderMembers members) {
         ObjectNode profiles = JsonFields.createObject();
         for (StateEvent member : members.getMembers()) {
-            JsonNode event = Json.MAPPER.readTree(reader.readStateEvent(member.getPosition()).json());
-            profiles.set(member.getStateKey(), event.withObjectProperty("content").retain("displayname", "avatar_url"));
+            JsonNode event = Json.MAPPER.readTree(
+                    reader.readStateEvent(member.getPosition()).json());
+            profiles.set(
+                    member.getStateKey(), event.withObjectProperty("content").retain("displayname", "avatar_url"));
         }
         output.writeName("profile_info").writeRaw(JsonFields.serializeValue(profiles));
     }

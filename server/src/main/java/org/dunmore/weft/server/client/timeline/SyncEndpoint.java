@@ -62,7 +62,13 @@ final class SyncEndpoint {
         SyncToken token = getToken(request, viewer, user);
         request.addRetainedBytes(parsed.retainedBytes() + token.estimateRetainedBytes());
         CompletableFuture<Response> response = new CompletableFuture<>();
-        Poll poll = new Poll(response, viewer, user, parsed.options(), token, request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
+        Poll poll = new Poll(
+                response,
+                viewer,
+                user,
+                parsed.options(),
+                token,
+                request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
         poll.scheduleCheck();
@@ -101,16 +107,20 @@ final class SyncEndpoint {
         /** The user's {@code wakeCount} at the start of the last batch. */
         private int batchWakeCount;
 
-        
-
         /** Whether the queued check has already waited for a batch of responses. */
         private boolean released;
 
         /** Non-null while it is in the queue. */
         private @Nullable Runnable bulkTask;
 
-        Poll(CompletableFuture<Response> response, Viewer viewer, SyncUser user, SyncOptions options, SyncToken token, int timeoutMillis) {
- pendingResponse = response;
+        Poll(
+                CompletableFuture<Response> response,
+                Viewer viewer,
+                SyncUser user,
+                SyncOptions options,
+                SyncToken token,
+                int timeoutMillis) {
+            pendingResponse = response;
             this.viewer = viewer;
             this.user = user;
             this.options = options;
@@ -184,7 +194,7 @@ final class SyncEndpoint {
         /** While the request is queued for a bulk turn, it is answered only if rooms without a long backlog have updates. */
         private void tryResponding(boolean isBulkTurn) {
             CompletableFuture<Response> response = pendingResponse;
-if (response == null) {
+            if (response == null) {
                 return;
             }
             try {
@@ -235,7 +245,7 @@ if (response == null) {
                 releaseBatch();
                 user.pollCount--;
                 batcher.removeCheck(batchedCheck);
-services.workQueue().removeLiveTask(viewer.userId(), this);
+                services.workQueue().removeLiveTask(viewer.userId(), this);
                 user.removeWaiter(this);
                 if (bulkTask != null) {
                     services.workQueue().removeBulkTask(viewer.userId(), bulkTask);

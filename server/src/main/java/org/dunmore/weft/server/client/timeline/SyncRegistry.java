@@ -223,6 +223,7 @@ final class SyncRegistry {
         for (int sliceCount = 0; sliceCount < 2 && retractions.isSearchPending(); sliceCount++) {
             retractions.searchSlice();
         }
+        room.messages().getRedactedMessages().reviewSlice();
         int recordedCount =
                 changeLog.getLatestVersion(room.view().getRoom().getNumber()).retractionCount();
         if (recordedCount != retractions.getCount()) {

@@ -25,6 +25,7 @@ final class UnreadCount {
     private final int joinPosition;
     private final long sealHash;
     private final int invalidationCount;
+    private final int restoredCount;
     private final int endPosition;
     private final Int2ObjectMap<Counts> countsByThreadRoot = new Int2ObjectOpenHashMap<>(1);
 
@@ -62,13 +63,17 @@ final class UnreadCount {
         joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();
+        restoredCount = messages.getRedactedMessages().getRestoredCount();
         readEndPosition = joinPosition + 1;
         for (ReadMarker marker : markers) {
             if (marker.threadRoot() == ReadMarker.UNTHREADED) {
                 readEndPosition = Math.max(readEndPosition, marker.position() + 1);
             }
         }
-        if (previous != null && previous.joinPosition == joinPosition && previous.sealHash == sealHash) {
+        if (previous != null
+                && previous.joinPosition == joinPosition
+                && previous.sealHash == sealHash
+                && previous.restoredCount == restoredCount) {
             readEndPosition = Math.max(readEndPosition, previous.readEndPosition);
             lastHiddenPosition = previous.lastHiddenPosition;
             visibleEndPosition = Math.max(previous.visibleEndPosition, previous.position);
@@ -139,7 +144,11 @@ final class UnreadCount {
                 .index();
         int flaggedIndex = userIndex | MessageBlock.KEEPS_UNREAD_FLAG;
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
-        BitSet mentions = block.findMentions(userIndex);
+        BitSet highlights = block.findMentions(userIndex, MessageBlock.HIGHLIGHT_FLAG);
+        BitSet counted = block.findMentions(userIndex, 0);
+        BitSet notices = (BitSet) block.notices.clone();
+        notices.andNot(counted);
+        counted.or(block.messages);
         boolean isVisible =
                 reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY
@@ -150,7 +159,7 @@ final class UnreadCount {
                 && !block.localSenders.containsValue(flaggedIndex)) {
             countsByThreadRoot.merge(
                     ReadMarker.MAIN_TIMELINE,
-                    new Counts(block.messages.cardinality(), block.notices.cardinality(), mentions.cardinality()),
+                    new Counts(counted.cardinality(), notices.cardinality(), highlights.cardinality()),
                     Counts::addCounts);
             position = blockEnd;
         }
@@ -160,13 +169,11 @@ final class UnreadCount {
             int senderIndex = block.localSenders.getOrDefault(offset, -1);
             if (senderIndex == userIndex) {
                 countsByThreadRoot.remove(threadRoot);
-            } else if (senderIndex != flaggedIndex
-                    && block.messages.get(offset)
-                    && !readRanges.isRead(position, threadRoot)) {
+            } else if (senderIndex != flaggedIndex && counted.get(offset) && !readRanges.isRead(position, threadRoot)) {
                 if (isVisible || reader.access().canSee(position)) {
                     countsByThreadRoot.merge(
                             threadRoot,
-                            new Counts(1, block.notices.get(offset) ? 1 : 0, mentions.get(offset) ? 1 : 0),
+                            new Counts(1, notices.get(offset) ? 1 : 0, highlights.get(offset) ? 1 : 0),
                             Counts::addCounts);
                 } else {
                     lastHiddenPosition = Math.max(lastHiddenPosition, position);

@@ -116,7 +116,8 @@ public final class AccountData {
         }
     }
 
-    @Nullable ObjectNode findContent(String userId, String scope, String type) {
+    @Nullable
+    ObjectNode findContent(String userId, String scope, String type) {
         ObjectNode entry = entries.find(userId, scope, type);
         return entry == null ? null : entry.withObjectProperty("content");
     }

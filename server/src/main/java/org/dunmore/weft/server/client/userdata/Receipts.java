@@ -232,27 +232,42 @@ public final class Receipts {
         String roomId = room.getId().toString();
         RoomView view = views.apply(room);
         ObjectNode stored = storedReceipts.find(FULLY_READ_PREFIX, roomId, userId);
-        ReadMarker oldMarker = stored == null ? ReadMarker.createEmpty(ReadMarker.UNTHREADED) : readMarker(ReadMarker.UNTHREADED, stored);
+        ReadMarker oldMarker = stored == null
+                ? ReadMarker.createEmpty(ReadMarker.UNTHREADED)
+                : readMarker(ReadMarker.UNTHREADED, stored);
         // After an upgrade or a loss of data, the account data can be ahead of the stored positions.
         ObjectNode content = accountData.findContent(userId, roomId, AccountData.FULLY_READ_TYPE);
-        int oldPosition = content == null ? -1 : room.findPosition(EventId.parse(content.get("event_id").stringValue()));
+        int oldPosition = content == null
+                ? -1
+                : room.findPosition(EventId.parse(content.get("event_id").stringValue()));
         if (oldPosition >= 0) {
             oldMarker = oldMarker.advanceTo(view, oldPosition);
         }
         ReadMarker marker = oldMarker.advanceTo(view, event.getPosition());
         if (marker.position() != oldMarker.position() || marker.anchorPosition() != oldMarker.anchorPosition()) {
-            accountData.storeEntry(userId, roomId, AccountData.FULLY_READ_TYPE, JsonFields.createObject().put("event_id", event.getId().toString()));
+            accountData.storeEntry(
+                    userId,
+                    roomId,
+                    AccountData.FULLY_READ_TYPE,
+                    JsonFields.createObject().put("event_id", event.getId().toString()));
             storedReceipts.put(encodeMarker(marker), FULLY_READ_PREFIX, roomId, userId);
         }
     }
 
     private static ReadMarker readMarker(int threadRoot, ObjectNode json) {
         int position = json.get("log_position").intValue();
-        return new ReadMarker(threadRoot, position, json.path("anchor_position").intValue(position), json.path("order_length").intValue(0));
+        return new ReadMarker(
+                threadRoot,
+                position,
+                json.path("anchor_position").intValue(position),
+                json.path("order_length").intValue(0));
     }
 
     private static ObjectNode encodeMarker(ReadMarker marker) {
-        return JsonFields.createObject().put("log_position", marker.position()).put("anchor_position", marker.anchorPosition()).put("order_length", marker.orderLength());
+        return JsonFields.createObject()
+                .put("log_position", marker.position())
+                .put("anchor_position", marker.anchorPosition())
+                .put("order_length", marker.orderLength());
     }
 
     private RoomReceipts getReceipts(Room room) {
@@ -325,7 +340,7 @@ public final class Receipts {
                             json.get("type").stringValue(),
                             threadId,
                             EventId.parse(json.get("event_id").stringValue()),
-readMarker(threadRoot, json),
+                            readMarker(threadRoot, json),
                             json.get("ts").longValue(),
                             json.get("position").longValue());
         }
@@ -335,7 +350,8 @@ readMarker(threadRoot, json),
         }
 
         ObjectNode toJson() {
-            return encodeMarker(marker).put("user_id", userId)
+            return encodeMarker(marker)
+                    .put("user_id", userId)
                     .put("type", type)
                     .put("thread_id", threadId)
                     .put("event_id", eventId.toString())

@@ -3,6 +3,8 @@ package org.dunmore.weft.server.client.timeline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -10,8 +12,8 @@ import org.dunmore.weft.core.view.Contents;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
 class CanceledRedactionTest extends TwoServerRoom {
@@ -36,21 +38,32 @@ class CanceledRedactionTest extends TwoServerRoom {
         assertOnlyNewRedactionApplies();
     }
 
-    @Test
-    @ExpectedToFail("a redaction that lapses does not invalidate the message index")
-    void messageIsUnreadAgainAfterItsRedactionIsCanceled() {
-        EventId messageId = creator.sendText(room, "unread");
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "600, false", "600, true"})
+    void messageIsUnreadAgainAfterItsRedactionIsCanceled(int messageCount, boolean restarts) {
+        List<EventId> messageIds = Stream.generate(() -> creator.sendText(room, "unread"))
+                .limit(messageCount)
+                .toList();
         healServers();
         TestServer thirdSide = west.forkServer();
         setLevels(thirdSide.getUser("creator"), 0, 0);
-        bob.redactEvent(room, messageId);
+        messageIds.forEach(messageId -> bob.redactEvent(room, messageId));
         healServers();
-        int hiddenCount = new SyncClient(alice, room).getUnreadCount();
+        List<SyncClient> clients = List.of(new SyncClient(alice, room), new SyncClient(alice, room));
+        assertThat(clients.getFirst().getUnreadCount()).isZero();
 
         west.pullFrom(thirdSide, room);
+        if (restarts) {
+            west.restartServer(west.store);
+        }
 
         assertThat(alice.readTexts(room)).contains("unread");
-        assertThat(new SyncClient(alice, room).getUnreadCount()).isEqualTo(hiddenCount + 1);
+        for (SyncClient client : clients) {
+            client.catchUp();
+            assertThat(client.getUnreadCount()).isEqualTo(messageCount);
+            assertThat(client.timeline.getLast().path("type").stringValue()).isEqualTo(EventTypes.POWER_LEVELS);
+        }
+        assertThat(new SyncClient(alice, room).getUnreadCount()).isEqualTo(messageCount);
     }
 
     @Test

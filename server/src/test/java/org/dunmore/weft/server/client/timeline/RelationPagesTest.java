@@ -25,7 +25,9 @@ class RelationPagesTest extends TwoServerRoom {
         for (int pageIndex = 0; from != null; pageIndex++) {
             int replyCount = List.of(0, 1, 4).contains(pageIndex) ? 12 : 0;
             for (int index = 0; index < replyCount; index++) {
-                expectedIds.add((index % 2 == 0 ? alice : bob).sendEvent(room, EventTypes.MESSAGE, null, content).toString());
+                expectedIds.add((index % 2 == 0 ? alice : bob)
+                        .sendEvent(room, EventTypes.MESSAGE, null, content)
+                        .toString());
             }
             JsonNode page = alice.get(path + from).assertOk();
             servedIds.addAll(TestUser.listIds(page.get("chunk")));

@@ -20,10 +20,18 @@ class SenderNameTest extends TwoServerRoom {
 
         List<String> texts = new ArrayList<>();
         for (String from = ""; from != null; ) {
-            JsonNode page = alice.get(room, "/messages?limit=2&dir=" + direction + "&from=" + from + TestUser.encodeFilter("{'lazy_load_members':true}")).assertOk();
+            JsonNode page = alice.get(
+                            room,
+                            "/messages?limit=2&dir=" + direction + "&from=" + from
+                                    + TestUser.encodeFilter("{'lazy_load_members':true}"))
+                    .assertOk();
             if (texts.addAll(TestUser.listTexts(page.get("chunk")))) {
-                boolean isNameInChunk = page.get("chunk").valueStream().anyMatch(event -> getName(event).equals("Night Nurse"));
-                assertThat(listNames(page.get("state"))).singleElement().isIn(isNameInChunk ? List.of("", "Night Nurse") : List.of("Night Nurse"));
+                boolean isNameInChunk = page.get("chunk")
+                        .valueStream()
+                        .anyMatch(event -> getName(event).equals("Night Nurse"));
+                assertThat(listNames(page.get("state")))
+                        .singleElement()
+                        .isIn(isNameInChunk ? List.of("", "Night Nurse") : List.of("Night Nurse"));
             }
             from = page.path("end").stringValue(null);
         }
@@ -46,7 +54,10 @@ class SenderNameTest extends TwoServerRoom {
     }
 
     private List<String> listNames(JsonNode state) {
-        return state.valueStream().filter(event -> event.get("state_key").stringValue().equals(bob.id())).map(SenderNameTest::getName).toList();
+        return state.valueStream()
+                .filter(event -> event.get("state_key").stringValue().equals(bob.id()))
+                .map(SenderNameTest::getName)
+                .toList();
     }
 
     private static String getName(JsonNode event) {
