@@ -89,6 +89,7 @@ public enum Table {
     RUNNING_TIME(0xB8),
     ERASURE_REQUEST_TIMERS(0xB9),
     PROOF_CURSORS(0xBA),
+    CITATION_BACKFILL(0xBB),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50),

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.media;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,12 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Sha256;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -23,19 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored citations of each file, and which of them are verified (see {@link MediaRights}). */
 final class CitationIndex {
-    private static final int MAX_FILES_PER_EVENT = 8;
-
     /** A scan ends when it has selected this many citations, or read {@link #MAX_SCANNED_COUNT}. */
     private static final int MAX_SELECTED_COUNT = 8;
 
     private static final int MAX_SCANNED_COUNT = 256;
-
-    /**
-     * A URI as the value of a property such as {@code url} or {@code thumbnail_url}. JSON may escape a slash. Other strings
-     * do not count, because a sender may repeat them from another user: an invitee's display name, or a reaction's key.
-     */
-    private static final Pattern URI_PATTERN =
-            Pattern.compile("url\"\\s*+:\\s*+\"mxc:\\\\?/\\\\?/[a-z0-9.:-]{1,255}+\\\\?/(" + MediaId.PATTERN + ")\"");
 
     private static final byte[] UNVERIFIED = {0};
     private static final byte[] VERIFIED = {1};
@@ -46,16 +34,6 @@ final class CitationIndex {
     CitationIndex(KeyValueStore store, RoomRegistry rooms) {
         this.store = store;
         this.rooms = rooms;
-    }
-
-    static List<MediaId> listCitedFiles(EventBody body) {
-        return URI_PATTERN
-                .matcher(new String(body.content(), ISO_8859_1))
-                .results()
-                .map(match -> new MediaId(match.group(1)))
-                .distinct()
-                .limit(MAX_FILES_PER_EVENT)
-                .toList();
     }
 
     void putCitation(Citation citation, boolean verified) {

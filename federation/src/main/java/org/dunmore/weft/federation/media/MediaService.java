@@ -81,7 +81,10 @@ public final class MediaService {
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
-        node.rooms().setMediaUriListener(this::addCitations);
+        node.rooms().setMediaUriListener((room, event) -> addCitations(room, event, _ -> false));
+        new CitationBackfill(
+                        node, peers::isStorageAvailable, (room, event) -> addCitations(room, event, index::hasCitation))
+                .startBackfill();
         node.rooms().addErasureListener(this::removeCitations);
         listPendingDeletions(node.store()).forEach(this::deleteAfterSync);
     }
@@ -180,9 +183,12 @@ public final class MediaService {
         return new MediaResponder(context, fetcher, pathSearches, removalChecks, connection, budget);
     }
 
-    private void addCitations(Room room, StoredEvent event) {
-        for (MediaId id : CitationIndex.listCitedFiles(event.getBody())) {
+    private void addCitations(Room room, StoredEvent event, Predicate<Citation> isIndexed) {
+        for (MediaId id : FileReferences.findCitedFiles(event.getBody().content())) {
             Citation citation = new Citation(id, room, event.getPosition());
+            if (isIndexed.test(citation)) {
+                continue;
+            }
             boolean isUploader = event.getSender().equals(context.files().findUploader(id));
             index.putCitation(citation, isUploader);
             if (!isUploader) {
@@ -192,7 +198,7 @@ public final class MediaService {
     }
 
     private void removeCitations(Room room, int position, EventBody formerBody) {
-        for (MediaId id : CitationIndex.listCitedFiles(formerBody)) {
+        for (MediaId id : FileReferences.findCitedFiles(formerBody.content())) {
             Citation citation = new Citation(id, room, position);
             boolean wasVerified = index.isVerified(citation);
             index.deleteCitation(citation);

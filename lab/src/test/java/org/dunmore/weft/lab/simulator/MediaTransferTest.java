@@ -57,6 +57,21 @@ class MediaTransferTest {
     }
 
     @Test
+    void citationsOfEarlierEventsAreIndexedAfterAnUpgrade() {
+        fixture = Fixture.createFixture(1);
+        SimulatedServer server = fixture.getServer(0);
+        MemoryMediaFiles uploads = new MemoryMediaFiles(fixture.simulation(), server);
+        MediaId id = uploads.addUpload(fixture.getUser(0).id(), 100);
+        citeFile(fixture.getUser(0), fixture.roomId(), id);
+        fixture.sendMessages(0, 3000);
+
+        MediaService service = server.getNode().startMedia(uploads, server.getProcess()::getView, _ -> -1);
+        fixture.simulation().runFor(2000);
+
+        assertThat(service.isCited(id)).isTrue();
+    }
+
+    @Test
     void pendingFilesWaitForAHeal() {
         createSites(3, 1_000_000);
         startServers();
@@ -306,9 +321,9 @@ class MediaTransferTest {
 
     private EventId citeFile(SimulatedUser user, RoomId roomId, MediaId id) {
         String content =
-                "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + west.getFirst().getName() + "/" + id + "\"}";
-        return simulation.awaitResult(
-                user.sendEvents(roomId, List.of(user.createBody(EventTypes.MESSAGE, null, content))));
+                "{\"msgtype\":\"m.file\",\"url\":\"mxc://" + user.server().getName() + "/" + id + "\"}";
+        return fixture.simulation()
+                .awaitResult(user.sendEvents(roomId, List.of(user.createBody(EventTypes.MESSAGE, null, content))));
     }
 
     private void createSites(int siteSize, int bitsPerSecond) {

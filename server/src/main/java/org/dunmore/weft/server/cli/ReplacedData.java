@@ -83,6 +83,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         }
         Set<MediaId> backupUploadIds = Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig));
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
+        restored.applyWrites(target -> source.copyPrefix(Table.MEDIA_DELETIONS.createKey(), target));
         addUnlistedUploads();
         removeErasedUploads(source, backupUploadIds);
         restored.applyWrites(target -> source.copyPrefix(Table.USER_ROOMS.createKey(), target));

@@ -62,6 +62,41 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
+    void inlineImageIsReadableUntilItsMessageIsRedacted() throws Exception {
+        JsonClient bob = addSouth();
+        JsonClient carol = federation.registerUser("south", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        String uri = uploadFile(bob, CONTENT);
+        String eventId = bob.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/1",
+                        Map.of(
+                                "msgtype",
+                                "m.text",
+                                "body",
+                                "route: map",
+                                "format",
+                                "org.matrix.custom.html",
+                                "formatted_body",
+                                "route: <img src=\"" + uri + "\" alt=\"map\">"))
+                .path("event_id")
+                .asString();
+        awaitEqualRooms();
+        for (JsonClient reader : List.of(alice, carol)) {
+            assertThat(downloadFile(reader, uri).body()).isEqualTo(CONTENT);
+        }
+
+        redactEvent(eventId);
+        awaitEqualRooms();
+
+        for (JsonClient reader : List.of(alice, carol)) {
+            assertThat(downloadFile(reader, uri).statusCode()).isEqualTo(404);
+        }
+        runOn("south", "erase", roomId, eventId);
+        waitUntil(() -> !Files.exists(getUploadPath("south", uri)));
+    }
+
+    @Test
     void uriThatAReaderRepeatsFromAnOutsiderGivesNoRight() throws Exception {
         String uri = uploadFile(alice, CONTENT);
         JsonClient carol = federation.registerUser("north", "carol");
@@ -328,7 +363,6 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail("the replaced data has erased the citation, so its upload counts as a later one")
     void restoreKeepsADeferredDeletionOfTheReplacedData() throws Exception {
         addSouth();
         federation.addServer("west");
