@@ -58,6 +58,7 @@ import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.reconcile.UnprovenErasures;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -150,6 +151,7 @@ public final class Node implements Protocol, RoomGateway {
         roomComparison = new RoomComparison(context, peers, replicator);
         bundles = new Bundles(
                 context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
+        SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.StorageException;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +35,20 @@ public final class Server implements AutoCloseable {
     private Server(ServerSetup setup, ProtocolDecorator decorator) {
         this.decorator = decorator;
         this.setup = setup;
-        instance = ServerInstance.openInstance(setup, decorator);
+        instance = openFirstInstance(setup, decorator);
         addresses = instance.getAddresses();
+    }
+
+    /** Damage that the loading of the rooms has found is repaired by the next opening. */
+    private static ServerInstance openFirstInstance(ServerSetup setup, ProtocolDecorator decorator) {
+        try {
+            return ServerInstance.openInstance(setup, decorator);
+        } catch (StorageException e) {
+            if (!e.isDamage()) {
+                throw e;
+            }
+            return ServerInstance.openInstance(setup, decorator);
+        }
     }
 
     /** Returns when the server serves. Throws {@link ConfigException} or {@link StorageException}. */

@@ -61,7 +61,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         this.setup = setup;
         eventLoop = Sockets.createEventLoop(pollInterval);
         try {
-            database = DiskRepair.openDatabase(setup.config().dataDirectory());
+            database = DiskRepair.openDatabase(setup.config().dataDirectory(), setup.identity());
         } catch (RuntimeException e) {
             Sockets.stopEventLoop(eventLoop);
             throw e;

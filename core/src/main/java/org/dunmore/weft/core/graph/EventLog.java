@@ -19,7 +19,7 @@ import org.dunmore.weft.core.store.Table;
  * <p>A full segment is one value. Until then each append stores its rows under the index of the first of them
  * in the segment. The next segment overwrites those keys, so they need no deletion and rarely outlive the memtable.
  */
-final class EventLog {
+final class EventLog implements RowContext {
     private static final Compression COMPRESSION = new Compression(1, 4096);
 
     /** Compressing rows whose texts are in a block would cost more than writing the bytes that it saves. */
@@ -90,7 +90,13 @@ final class EventLog {
         return new StoredEvent(this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], position);
     }
 
-    String getUserId(int keyIndex) {
+    @Override
+    public TextStore getTexts() {
+        return texts;
+    }
+
+    @Override
+    public String getUserId(int keyIndex) {
         return stateGraph.getKey(keyIndex).stateKey();
     }
 

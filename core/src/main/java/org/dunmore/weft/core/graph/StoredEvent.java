@@ -43,12 +43,12 @@ public final class StoredEvent {
     static final int TIMESTAMP_OFFSET = FRONTIER_AFTER_OFFSET + 4;
     static final int LINKS_OFFSET = TIMESTAMP_OFFSET + 8;
 
-    private final EventLog log;
+    private final RowContext log;
     private final byte[] data;
     private final int offset;
     private final int position;
 
-    StoredEvent(EventLog log, byte[] data, int offset, int position) {
+    StoredEvent(RowContext log, byte[] data, int offset, int position) {
         this.log = log;
         this.data = data;
         this.offset = offset;
@@ -224,12 +224,12 @@ public final class StoredEvent {
         byte[] buffer = data;
         int textOffset = reader.getOffset();
         if (hasFlag(LONG_TEXT)) {
-            buffer = log.texts.getLongText(position);
+            buffer = log.getTexts().getLongText(position);
             textOffset = 0;
         } else if (hasFlag(TEXT_IN_BLOCK)) {
             int blockPosition = reader.readVarint();
             int blockOffset = reader.readVarint();
-            buffer = log.texts.getPage(blockPosition, blockOffset);
+            buffer = log.getTexts().getPage(blockPosition, blockOffset);
             textOffset = TextStore.getPageOffset(blockOffset);
         }
         return new PackedBody(sender, type, stateKey, form, buffer, textOffset, textLength, erasure);

@@ -7,11 +7,11 @@ import org.dunmore.weft.core.codec.ByteWriter;
 public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01),
-    DATA_OWNER(0x02),
+    DATA_OWNER(0x02, Kind.PRIMARY),
     EARLIER_REDACTIONS_QUEUED(0x0E),
     PURGE_SCHEDULE(0x0F),
     DATA_LOSS(0x03),
-    ARCHIVED_TAGS(0x04),
+    ARCHIVED_TAGS(0x04, Kind.PRIMARY),
     RECOVERED_TAGS(0x05),
     UNSENT_TAGS(0x0A),
     VALUE_FILES(0x0D),
@@ -34,7 +34,7 @@ public enum Table {
     UNAPPLIED_ERASURES(0x1C),
     UNPUBLISHED_PROOFS(0x1D),
     UNSCRUBBED_ERASURES(0x1E),
-    ERASURE_CODES(0x1F),
+    ERASURE_CODES(0x1F, Kind.PRIMARY),
 
     // State: 0x20-0x2F
     STATE_EVENTS(0x20),
@@ -62,22 +62,22 @@ public enum Table {
     RETRACTED_ERASURES(0x3F),
 
     // Federation: 0x40-0x4F
-    DESCRIPTORS(0x40),
-    REVOCATIONS(0x41),
-    INBOUND_INVITES(0x42),
+    DESCRIPTORS(0x40, Kind.PRIMARY),
+    REVOCATIONS(0x41, Kind.PRIMARY),
+    INBOUND_INVITES(0x42, Kind.PRIMARY),
     OUTBOX(0x43),
     HANDED_OVER_ROOMS(0x44),
     PROOF_NOTICES(0x48),
     /** Only data format 6 has rows. */
     REDACTION_SOURCES(0x49),
-    WITHDRAWN_INVITES(0x4A),
+    WITHDRAWN_INVITES(0x4A, Kind.PRIMARY),
     /** Only data format 6 has rows. */
     UNRECOVERED_PROOFS(0x4B),
     /** Only data format 6 has rows. */
     INCOMPLETE_TRANSFERS(0x4C),
     BUNDLE_HEADS(0x4D),
     BUNDLE_RECEIPTS(0x4E),
-    FIRST_DESCRIPTORS(0x4F),
+    FIRST_DESCRIPTORS(0x4F, Kind.PRIMARY),
     BUNDLE_PULLS(0xC0),
     OUTBOUND_INVITES(0xC1),
     INVITE_INDEX(0xC2),
@@ -92,20 +92,20 @@ public enum Table {
     CITATION_BACKFILL(0xBB),
 
     // Client API: 0x50-0x7F
-    ACCOUNTS(0x50),
-    DEVICES(0x51),
-    ACCESS_TOKENS(0x52),
-    REGISTRATION_TOKENS(0x53),
-    COUNTERS(0x54),
+    ACCOUNTS(0x50, Kind.PRIMARY),
+    DEVICES(0x51, Kind.PRIMARY),
+    ACCESS_TOKENS(0x52, Kind.PRIMARY),
+    REGISTRATION_TOKENS(0x53, Kind.PRIMARY),
+    COUNTERS(0x54, Kind.PRIMARY),
     TRANSACTIONS(0x55),
     EVENT_TRANSACTIONS(0x56),
     FORGOTTEN_ROOMS(0x57),
-    PROFILES(0x58),
-    ALIASES(0x59),
-    ROOM_ALIASES(0x5A),
-    PUBLISHED_ROOMS(0x5B),
-    FILTERS(0x5C),
-    ACCOUNT_DATA(0x5D),
+    PROFILES(0x58, Kind.PRIMARY),
+    ALIASES(0x59, Kind.PRIMARY),
+    ROOM_ALIASES(0x5A, Kind.PRIMARY),
+    PUBLISHED_ROOMS(0x5B, Kind.PRIMARY),
+    FILTERS(0x5C, Kind.PRIMARY),
+    ACCOUNT_DATA(0x5D, Kind.PRIMARY),
     RECEIPTS(0x5E),
     LATE_ARRIVALS(0x5F),
     ROOM_CHANGES(0x60),
@@ -113,7 +113,7 @@ public enum Table {
     TOKEN_SECTION_QUEUE(0x62),
     MESSAGE_BLOCKS(0x63),
     OUTAGES(0x64),
-    DECLINED_INVITES(0x68),
+    DECLINED_INVITES(0x68, Kind.PRIMARY),
     DEFERRED_LEAVES(0x69),
     ERASED_THREAD_ROOTS(0x6B),
     SEARCH_FILTERS(0x6C),
@@ -147,18 +147,21 @@ public enum Table {
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),
-    MEDIA_DELETIONS(0x81),
-    MEDIA_UPLOADS(0x82),
-    MEDIA_USAGE(0x83),
+    MEDIA_DELETIONS(0x81, Kind.PRIMARY),
+    MEDIA_UPLOADS(0x82, Kind.PRIMARY),
+    MEDIA_USAGE(0x83, Kind.PRIMARY),
 
     // Disk repair: 0x98-0x9F
-    DAMAGE_REPORTS(0x98);
+    DAMAGE_REPORTS(0x98, Kind.PRIMARY),
+    /** A rebuild carries these rows over with the events of the rooms. */
+    SALVAGED_EVENTS(0x99),
+    REISSUED_EVENTS(0x9A, Kind.PRIMARY);
 
     /** Where the rows of a table come from after a loss. */
     public enum Kind {
         /** They can be computed or fetched again, or may be lost. */
         DERIVED,
-        /** Only this disk has them. */
+        /** Only this disk has them. A rebuild keeps them, so they must not name room numbers or positions. */
         PRIMARY,
         /** They are primary, and the server log copies them to other servers. They must not name room numbers or positions. */
         REPLICATED

@@ -18,6 +18,8 @@ public record DataLoss(Cause cause, long wallMillis) {
         RESTORED_BACKUP,
         /** The write-ahead log ends before a write that was confirmed. */
         DAMAGED_LOG,
+        /** The store was rebuilt from the readable parts of damaged files. */
+        DAMAGED_STORE,
         /** A peer showed an event that this server signed and does not hold. */
         MISSING_OWN_EVENTS
     }

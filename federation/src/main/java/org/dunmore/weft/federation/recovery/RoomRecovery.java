@@ -115,6 +115,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final AuthoredEvents authoredEvents = new AuthoredEvents();
 
     private @Nullable DataLoss dataLoss;
+    private @Nullable SalvageImporter salvageImporter;
     private boolean recovering;
     private boolean lossSuspected;
     private boolean hasBundleComparison;
@@ -172,6 +173,9 @@ public final class RoomRecovery implements RecoveryGate {
 
     @Override
     public boolean isReady(@Nullable RoomId roomId) {
+        if (isSalvaging(roomId)) {
+            return false;
+        }
         if (awaitsStorage
                 && (roomId == null || (completeness.isIncomplete(roomId) && !authoredEvents.containsRoom(roomId)))) {
             return false;
@@ -230,6 +234,9 @@ public final class RoomRecovery implements RecoveryGate {
 
     @Override
     public boolean mayLackEvents(@Nullable RoomId roomId) {
+        if (salvageImporter != null && salvageImporter.hasPendingEvents(roomId)) {
+            return true;
+        }
         return roomId == null
                 ? completeness.getIncompleteCount() > 0 || awaitsPeerComparison()
                 : completeness.isIncomplete(roomId)
@@ -380,6 +387,28 @@ public final class RoomRecovery implements RecoveryGate {
 
     private long getUptimeMillis() {
         return scheduler.getNow() - startMillis;
+    }
+
+    void setSalvageImporter(SalvageImporter importer) {
+        salvageImporter = importer;
+    }
+
+    private boolean isSalvaging(@Nullable RoomId roomId) {
+        return salvageImporter != null && salvageImporter.blocksAnswers(roomId);
+    }
+
+    /** Returns whether the room's members and {@code serverNames} have returned all that they hold, or have timed out. */
+    boolean hasComparedHolders(Room room, Set<String> serverNames) {
+        return !waiting
+                && scheduler.getNow() >= directoryDeadlineMillis
+                && (uncomparedPeers.hasTimedOut()
+                        || (!completeness.isIncomplete(room.getId())
+                                && (!dependsOnSeeds || !awaitsPeerComparison())
+                                && uncomparedPeers
+                                        .streamPeers()
+                                        .map(Peer::getName)
+                                        .noneMatch(name -> serverNames.contains(name)
+                                                || room.getServers().isJoined(name))));
     }
 
     /** Records the proven loss of {@code eventId}, and fetches it. */

@@ -20,6 +20,7 @@ import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
@@ -304,6 +305,20 @@ final class TransactionBackup {
         }
     }
 
+    /** Copies the tags that no peer may hold. Those without a room count as recovered at the next start. */
+    static void salvageTags(KeyValueStore source, KeyValueStore target) {
+        source.copyPrefix(Table.RECOVERED_TAGS.createKey(), target);
+        Long lastNumber =
+                target.findLast(createRowKey(0), createRowKey(Long.MAX_VALUE), (key, _) -> ByteReader.getLong(key, 1));
+        long[] rowNumber = {lastNumber == null ? 0 : lastNumber + 1};
+        source.scanPrefix(Table.UNSENT_TAGS.createKey(), (_, value) -> {
+            byte[] withoutRoom = value.clone();
+            ByteWriter.putInt(withoutRoom, 0, -1);
+            target.put(createRowKey(rowNumber[0]++), withoutRoom);
+            return true;
+        });
+    }
+
     private void loadUnsentTags() {
         List<byte[]> orphanKeys = new ArrayList<>();
         context.store().scanPrefix(Table.UNSENT_TAGS.createKey(), (key, value) -> {
@@ -312,6 +327,7 @@ final class TransactionBackup {
             ByteReader in = new ByteReader(value);
             Room room = context.rooms().findRoom(in.readInt());
             if (room == null) {
+                storeRecoveredTags(ByteBuffer.wrap(in.readBytes(TransactionTags.TAG_BYTES)));
                 return orphanKeys.add(key);
             }
             waitingTags.add(new Tag(room, in.readLong(), in.readLong()));

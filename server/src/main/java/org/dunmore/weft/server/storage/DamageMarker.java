@@ -18,12 +18,14 @@ final class DamageMarker {
         return Files.exists(directory.resolve(FILE_NAME));
     }
 
-    static void createFile(Path directory, StorageException damage) {
+    /** Returns whether the file exists now. */
+    static boolean createFile(Path directory, StorageException damage) {
         try {
             Files.writeString(directory.resolve(FILE_NAME), damage.getMessage() + "\n");
         } catch (IOException e) {
             LOG.error("cannot record the damage: {}", e.toString());
         }
+        return isPresent(directory);
     }
 
     static void deleteFile(Path directory) throws IOException {

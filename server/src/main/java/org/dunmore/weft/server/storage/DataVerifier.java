@@ -29,7 +29,7 @@ public final class DataVerifier {
             throw new ConfigException(directory + " holds no Weft data");
         }
         try (Database database = Database.openForVerification(directory)) {
-            database.readAllRows(() -> true);
+            database.verifyChecksums();
             KeyValueStore store = new OverlayStore(database);
             DataOwner.claimStore(store, identity.certificate().name(), trustRoot);
             // The repair of the next start stays in the heap here.

@@ -104,9 +104,8 @@ public final class Database implements AutoCloseable {
     private volatile boolean closing;
 
     /**
-     * Opens the database, or creates it. Fails if another process has it open. Drops the write-ahead log from its first
-     * damaged record on, because a power loss can leave such a record. Stores a {@link DataLoss} if confirmed writes are
-     * missing.
+     * Opens the database, or creates it, after a repair of its small files from the mirror. Fails if another process has it
+     * open, or if it needs a {@link StoreRebuild}. Stores a {@link DataLoss} if the write-ahead log has lost its end.
      */
     public Database(Path directory) {
         this(directory, Mode.SERVE);
@@ -145,7 +144,7 @@ public final class Database implements AutoCloseable {
         options = new EngineOptions(!logFiles.isEmpty() || !hasDatabase(directory));
         valueLog = new ValueLog(directory, mirrored ? mirror::copyFile : _ -> {});
         if (mirrored) {
-            options.setFileWriteAction(mirror::copyNewFiles);
+            options.setMirror(mirror);
         }
         try {
             rocks = readOnly
@@ -207,9 +206,14 @@ public final class Database implements AutoCloseable {
         return new Database(directory, Mode.SALVAGE);
     }
 
+    /** Creates a database that does not serve, and so has no mirror, commit marker or format version. */
+    static Database openForBuilding(Path directory) {
+        return new Database(directory, Mode.BUILD);
+    }
+
     /** Applies {@link #purgeDeletedData} to a copy of a checkpoint, which stays a backup. */
     public static void purgeBackup(Path directory) {
-        try (Database database = new Database(directory, Mode.PURGE)) {
+        try (Database database = new Database(directory, Mode.BUILD)) {
             database.applyWrites(database.history::endRun);
             database.purgeDeletedData();
         }
@@ -419,6 +423,16 @@ public final class Database implements AutoCloseable {
         }
     }
 
+    /** Like {@link #readAllRows}, and also verifies the blocks that hold no current row. */
+    void verifyChecksums() {
+        readAllRows(() -> true);
+        try {
+            rocks.verifyChecksum();
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot read " + directory, e);
+        }
+    }
+
     LiveFiles listLiveFiles() {
         try {
             return LiveFiles.readFrom(rocks, valueLog);
@@ -590,7 +604,7 @@ public final class Database implements AutoCloseable {
     }
 
     /** No write may precede the comparison of the write-ahead log with the marker. */
-    private void storeReports() {
+    void storeReports() {
         if (marker != null && !pendingReports.isEmpty()) {
             synchronized (this) {
                 applyWrites(store -> {
@@ -610,6 +624,7 @@ public final class Database implements AutoCloseable {
                 valueLog.deleteFilesBelow(endFileNumber);
                 checkpoints.deleteAbandoned();
             }
+            StoreRebuild.deleteReplacedFiles(directory);
             if (mirrored) {
                 mirror.deleteObsoleteCopies(this::listLiveFiles);
             }
@@ -644,8 +659,7 @@ public final class Database implements AutoCloseable {
         if (hasDatabase(directory)) {
             LogFileCheck.requireIntactManifest(directory);
         } else if (!DataFile.listAllNames(directory).stream().allMatch(DataFile.MANIFEST::matchesName)) {
-            throw new ConfigException("data_directory " + directory
-                    + " holds data but lacks the file CURRENT; restore a backup, or move the directory away");
+            throw new DamagedFileException("it holds data but lacks the file CURRENT");
         }
     }
 
@@ -740,7 +754,7 @@ public final class Database implements AutoCloseable {
         SERVE,
         VERIFY,
         SALVAGE,
-        PURGE
+        BUILD
     }
 
     /** A put, or a delete if {@code value} is null. */

@@ -1,25 +1,100 @@
 package org.dunmore.weft.server.storage;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.server.config.ConfigException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens a server's database, whatever damage it has. docs/recovery.md describes the steps. */
 public final class DiskRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRepair.class);
+
     private DiskRepair() {}
 
-    /** Like {@link Database#Database(Path)}, but compares all files with the mirror if damage prevents the opening. */
-    public static Database openDatabase(Path directory) {
+    /** After a sign of damage, compares all files with the mirror first, and rebuilds the store if damage remains. */
+    public static Database openDatabase(Path directory, ServerIdentity identity) {
         try {
-            return new Database(directory);
-        } catch (StorageException e) {
-            if (!e.isDamage()) {
-                throw e;
+            if (StoreRebuild.isUnfinished(directory)) {
+                try (var _ = lockDirectory(directory)) {
+                    StoreRebuild.finishRebuild(directory);
+                }
             }
-            DamageMarker.createFile(directory, e);
-            return new Database(directory);
+            boolean thorough = DamageMarker.isPresent(directory);
+            try {
+                return thorough ? verifyOrClose(new Database(directory)) : new Database(directory);
+            } catch (StorageException e) {
+                if (!e.isDamage() || !DamageMarker.createFile(directory, e)) {
+                    throw e;
+                }
+                return thorough ? rebuildAndOpen(directory, identity, e) : openDatabase(directory, identity);
+            }
+        } catch (IOException e) {
+            throw new StorageException("cannot rebuild the damaged data_directory " + directory, e);
         }
+    }
+
+    /**
+     * Returns a directory whose database has all readable rows of that in {@code directory}: that directory if it is intact
+     * or has no data, and otherwise {@code scratchDirectory}. Changes no file in {@code directory}.
+     */
+    public static Path locateReadableRows(Path directory, Path scratchDirectory) throws IOException {
+        if (!Files.isDirectory(directory)
+                || (DataFile.listAllNames(directory).isEmpty()
+                        && Files.notExists(directory.resolve(Mirror.DIRECTORY_NAME)))) {
+            return directory;
+        }
+        try {
+            verifyOrClose(Database.openForVerification(directory)).close();
+            return directory;
+        } catch (ConfigException | StorageException e) {
+            LOG.warn("reading the intact parts of {}: {}", directory, e.getMessage());
+            RowSalvage.copyRows(directory, scratchDirectory);
+            return scratchDirectory;
+        }
+    }
+
+    /** Applies {@link SalvagedEvents#salvageEvents} to two databases. */
+    public static long salvageEvents(Database source, Database target, ServerIdentity identity) {
+        OverlayStore store = new OverlayStore(target);
+        long eventCount = SalvagedEvents.salvageEvents(
+                new OverlayStore(source), store, identity, System.currentTimeMillis(), store::commitWritesIfLarge);
+        store.commitWrites();
+        return eventCount;
+    }
+
+    private static Database verifyOrClose(Database database) {
+        try {
+            database.verifyChecksums();
+            return database;
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    private static Database rebuildAndOpen(Path directory, ServerIdentity identity, StorageException damage)
+            throws IOException {
+        LOG.error("{}. Rebuilding the database from its readable parts", damage.getMessage());
+        try (var _ = lockDirectory(directory)) {
+            StoreRebuild.rebuildStore(directory, identity, damage);
+        }
+        return new Database(directory);
+    }
+
+    /** Takes RocksDB's lock until the result is closed. */
+    private static FileChannel lockDirectory(Path directory) throws IOException {
+        Database.requireUnlocked(directory);
+        FileChannel channel =
+                FileChannel.open(directory.resolve("LOCK"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
     }
 
     /** Throws {@link ConfigException} if a file of a stopped server differs from its intact copy. Changes no file. */

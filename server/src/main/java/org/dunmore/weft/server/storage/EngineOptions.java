@@ -38,7 +38,7 @@ final class EngineOptions implements AutoCloseable {
     private final BloomFilter filter = new BloomFilter(10);
     private final EngineLogger logger = new EngineLogger();
     private final Options options;
-    private @Nullable FileWriteListener listener;
+    private @Nullable MirrorListener listener;
 
     EngineOptions(boolean verifiesLogOrder) {
         options = createOptions(
@@ -46,9 +46,9 @@ final class EngineOptions implements AutoCloseable {
         options.setLogger(logger);
     }
 
-    /** Call it before the database is opened. See {@link FileWriteListener}. */
-    void setFileWriteAction(Runnable action) {
-        listener = new FileWriteListener(action);
+    /** Call it before the database is opened. See {@link MirrorListener}. */
+    void setMirror(Mirror mirror) {
+        listener = new MirrorListener(mirror);
         options.setListeners(List.of(listener));
     }
 

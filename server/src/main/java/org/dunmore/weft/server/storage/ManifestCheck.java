@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.server.config.ConfigException;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractWalFilter;
 import org.rocksdb.RocksDB;
@@ -27,9 +26,10 @@ import org.rocksdb.WriteBatch;
 final class ManifestCheck {
     private ManifestCheck() {}
 
-    /** Throws {@link ConfigException} if a listed table is missing or an unlisted one may be the only copy. Changes no file. */
+    /** Throws {@link DamagedFileException} if a listed table is missing or an unlisted one may be the only copy. Changes no file. */
     static void requireCompleteManifest(Path directory, CommitMarker.@Nullable Content confirmed) throws IOException {
         Path manifest = LogFileCheck.findManifest(directory);
+        boolean writesMissing;
         try (FirstRecordReader log = new FirstRecordReader();
                 EngineOptions options = new EngineOptions(false);
                 RocksDB rocks = openWithoutReplay(directory, options, log)) {
@@ -38,11 +38,10 @@ final class ManifestCheck {
                     .toList();
             for (Path table : listedTables) {
                 if (!Files.exists(table)) {
-                    throw LogFileCheck.createDamageError(table + " is missing, or " + manifest + " is incomplete");
+                    throw new DamagedFileException(table + " is missing, or " + manifest + " is incomplete");
                 }
             }
             long lastListedNumber = rocks.getLatestSequenceNumber();
-            boolean writesMissing;
             if (log.firstSequenceNumber != null) {
                 writesMissing = log.firstSequenceNumber > lastListedNumber + 1;
             } else if (confirmed != null) {
@@ -54,11 +53,33 @@ final class ManifestCheck {
                         || ByteReader.getInt(version, 0) != Database.MIN_FORMAT_VERSION
                         || LogFileCheck.hasIncompleteRecord(manifest);
             }
-            for (Path file : DataDirectories.listEntries(directory)) {
-                if (writesMissing && file.toString().endsWith(".sst") && !listedTables.contains(file)) {
-                    throw LogFileCheck.createDamageError(manifest + " is damaged: it does not list "
-                            + file.getFileName() + ", which may hold the only copy of confirmed writes");
+            for (Path file : DataFile.TABLE.listFiles(directory)) {
+                if (writesMissing && !listedTables.contains(file)) {
+                    throw new DamagedFileException(manifest + " is damaged: it does not list " + file.getFileName()
+                            + ", which may hold the only copy of confirmed writes");
                 }
+            }
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot open data_directory " + directory, e);
+        }
+        List<Path> logs = DataFile.LOG.listFiles(directory);
+        if (writesMissing || logs.size() > 1 || LogFileCheck.isMissingOrDamaged(logs)) {
+            requireReplayableLog(directory, logs, confirmed);
+        }
+    }
+
+    /** Throws {@link DamagedFileException} if RocksDB would drop intact, confirmed writes behind a gap in the write-ahead log. */
+    private static void requireReplayableLog(Path directory, List<Path> logs, CommitMarker.@Nullable Content confirmed)
+            throws IOException {
+        long[] lastIntactNumber = {0};
+        for (Path log : logs) {
+            LogFileReader.readRows(Files.readAllBytes(log), row -> lastIntactNumber[0] = row.sequenceNumber());
+        }
+        try (EngineOptions options = new EngineOptions(!logs.isEmpty());
+                RocksDB rocks = RocksDB.openReadOnly(options.getOptions(), directory.toString())) {
+            if (rocks.getLatestSequenceNumber()
+                    < Math.min(lastIntactNumber[0], confirmed == null ? Long.MAX_VALUE : confirmed.sequenceNumber())) {
+                throw new DamagedFileException("the write-ahead log has a gap before intact writes");
             }
         } catch (RocksDBException e) {
             throw new StorageException("cannot open data_directory " + directory, e);

@@ -43,6 +43,9 @@ final class Mirror implements AutoCloseable {
     /** The files that the start found missing. They may have been obsolete. */
     private final List<String> recreatedNames = new ArrayList<>();
 
+    /** False if CURRENT named another manifest than the mirror's at the construction. Each opening starts a new one. */
+    private final boolean usable;
+
     /** Null until the database is open. */
     private volatile @Nullable String manifestName;
 
@@ -62,6 +65,9 @@ final class Mirror implements AutoCloseable {
                 getFile(name);
             }
         }
+        String mirrored = findNewestName(DataFile.MANIFEST);
+        String current = LogFileCheck.findCurrentName(directory);
+        usable = mirrored == null || current == null || current.equals(mirrored);
     }
 
     /**
@@ -69,8 +75,8 @@ final class Mirror implements AutoCloseable {
      * is too short. Discards a mirror that belongs to another state of the directory.
      */
     void repairBeforeOpening(boolean thorough) throws IOException {
-        String mirroredManifest = findMirroredManifest();
-        if (mirroredManifest == null) {
+        String mirroredManifest = findNewestName(DataFile.MANIFEST);
+        if (!usable) {
             deleteCopies(_ -> true);
         }
         for (Map.Entry<String, MirroredFile> entry : filesByName.entrySet()) {
@@ -107,7 +113,7 @@ final class Mirror implements AutoCloseable {
     /** Returns the files that exist, and differ from an intact page of their copy. Changes no file. */
     List<String> listDamagedFiles() throws IOException {
         List<String> names = new ArrayList<>();
-        for (String name : findMirroredManifest() == null ? List.<String>of() : DataFile.listAllNames(directory)) {
+        for (String name : !usable ? List.<String>of() : DataFile.listAllNames(directory)) {
             if (createFile(name).comparePages(false, () -> true).damagedPageCount > 0) {
                 names.add(name);
             }
@@ -205,6 +211,16 @@ final class Mirror implements AutoCloseable {
         }
     }
 
+    /** Like {@link #listNames}, but empty if the mirror belongs to another state of the directory. */
+    List<String> listUsableNames() {
+        return usable ? listNames() : List.of();
+    }
+
+    /** Reads a data file of a closed database as a repair would leave it. Changes no file. */
+    byte[] readRange(String name, long offset, int maxLength) throws IOException {
+        return createFile(name).readRange(offset, maxLength, usable);
+    }
+
     List<String> listNames() {
         return List.copyOf(filesByName.keySet());
     }
@@ -232,6 +248,15 @@ final class Mirror implements AutoCloseable {
             reportRepair(DIRECTORY_NAME + "/" + name + SUFFIX, "had damaged or missing pages, which were copied again");
         }
         return result;
+    }
+
+    /** Repairs a table that a compaction is about to read. */
+    void repairInput(String name) {
+        try {
+            repairFile(name, () -> true);
+        } catch (IOException e) {
+            logFailure(e);
+        }
     }
 
     /** Returns whether only the write-ahead log and the manifest are copied, for lack of space. */
@@ -266,13 +291,6 @@ final class Mirror implements AutoCloseable {
         for (MirroredFile file : filesByName.values()) {
             file.closeFiles();
         }
-    }
-
-    /** Returns null if there is no mirror, or CURRENT names another manifest. RocksDB starts a new one at each opening. */
-    private @Nullable String findMirroredManifest() throws IOException {
-        String mirrored = findNewestName(DataFile.MANIFEST);
-        String current = LogFileCheck.findCurrentName(directory);
-        return current == null || current.equals(mirrored) ? mirrored : null;
     }
 
     private @Nullable String findNewestName(DataFile kind) {

@@ -81,6 +81,28 @@ final class MirroredFile {
         return result;
     }
 
+    /** Returns up to {@code maxLength} bytes: from each intact page of the copy if {@code usesCopy}, and else from the original. */
+    byte[] readRange(long offset, int maxLength, boolean usesCopy) throws IOException {
+        long fileLength = Math.max(original.toFile().length(), usesCopy ? readCopiedLength() : 0);
+        byte[] result = new byte[Math.clamp(fileLength - offset, 0, maxLength)];
+        byte[] page = new byte[PAGE_BYTES];
+        for (int size = 0; size < result.length; ) {
+            long pageIndex = (offset + size) / PAYLOAD_BYTES;
+            int length = usesCopy ? readBytes(copy, pageIndex * PAGE_BYTES, page) - Integer.BYTES : 0;
+            byte[] content = new byte[PAYLOAD_BYTES];
+            boolean isValid = isValidPage(pageIndex, page, 0, length);
+            if (!isValid || length < PAYLOAD_BYTES) {
+                readBytes(original, pageIndex * PAYLOAD_BYTES, content);
+            }
+            System.arraycopy(page, 0, content, 0, isValid ? length : 0);
+            int pageOffset = (int) ((offset + size) % PAYLOAD_BYTES);
+            int byteCount = Math.min(result.length - size, PAYLOAD_BYTES - pageOffset);
+            System.arraycopy(content, pageOffset, result, size, byteCount);
+            size += byteCount;
+        }
+        return result;
+    }
+
     synchronized void deleteCopy() throws IOException {
         deleted = true;
         closeFiles();

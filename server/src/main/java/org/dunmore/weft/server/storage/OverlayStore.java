@@ -23,9 +23,12 @@ public final class OverlayStore implements KeyValueStore {
     /** A page cache takes the heap limit divided by this. */
     private static final int PAGE_CACHE_DIVISOR = 16;
 
+    private static final int LARGE_BATCH_BYTES = 4 << 20;
+
     private final Database database;
     private final Listener listener;
     private final NavigableMap<byte[], Write> overlay = new TreeMap<>(Arrays::compareUnsigned);
+    private long writtenBytes;
 
     public OverlayStore(Database database) {
         this(database, new Listener() {});
@@ -50,6 +53,7 @@ public final class OverlayStore implements KeyValueStore {
     @Override
     public void put(byte[] key, byte[] value) {
         overlay.put(key, new Write(key, value));
+        writtenBytes += ENTRY_OVERHEAD_BYTES + value.length;
         listener.onWritten(ENTRY_OVERHEAD_BYTES + key.length + value.length);
     }
 
@@ -80,6 +84,19 @@ public final class OverlayStore implements KeyValueStore {
                 database.createSwapFile(listener::onReadFailed),
                 Runtime.getRuntime().maxMemory() / PAGE_CACHE_DIVISOR,
                 new SecureRandom().nextLong());
+    }
+
+    /** Durably commits the writes of a store that has no other owner. */
+    void commitWrites() {
+        database.writeBatch(copyWrites(), true);
+        overlay.clear();
+        writtenBytes = 0;
+    }
+
+    void commitWritesIfLarge() {
+        if (writtenBytes >= LARGE_BATCH_BYTES) {
+            commitWrites();
+        }
     }
 
     /** Returns the latest write of each key that {@link #removeCommitted} has not removed. */

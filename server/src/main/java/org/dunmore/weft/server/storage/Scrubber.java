@@ -123,6 +123,7 @@ final class Scrubber implements AutoCloseable {
         while (awaitDelay(delay)) {
             try {
                 maintainMirror(database::getFreeBytes);
+                database.storeReports();
                 if (System.nanoTime() - nextPassNanos >= 0) {
                     runPass();
                     nextPassNanos = System.nanoTime()

@@ -12,7 +12,7 @@ public final class StorageException extends RuntimeException {
     }
 
     /** Returns whether a file is damaged or missing, as opposed to a lack of space, descriptors or permissions. */
-    boolean isDamage() {
+    public boolean isDamage() {
         String message = String.valueOf(getMessage());
         if (message.contains("Too many open files") || message.contains("Permission denied")) {
             return false;

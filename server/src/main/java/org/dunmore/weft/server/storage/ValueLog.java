@@ -244,7 +244,7 @@ final class ValueLog implements AutoCloseable {
         return directory.resolve(getFileName(number));
     }
 
-    private static String getFileName(int number) {
+    static String getFileName(int number) {
         return number + "." + FILE_EXTENSION;
     }
 }

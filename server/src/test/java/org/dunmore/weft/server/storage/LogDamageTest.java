@@ -61,7 +61,9 @@ class LogDamageTest {
             if (round % 4 == 3) {
                 Files.delete(logFile);
             }
-            assertLossIsReported(directory);
+            // Seven bytes overlap at most one write, and a truncation leaves those before it.
+            int minCount = round % 4 < 2 ? WRITE_COUNT - 1 : round % 4 == 2 ? offset / 1600 - 1 : 0;
+            assertThat(assertLossIsReported(directory)).hasSizeGreaterThanOrEqualTo(minCount);
         }
     }
 
@@ -125,7 +127,7 @@ class LogDamageTest {
 
     /** A crash during a flush leaves two logs. To replay the second without all of the first would corrupt the rooms. */
     @Test
-    void damageToTheOlderOfTwoLogsLeavesAPrefixOfTheWrites() throws Exception {
+    void damageToTheOlderOfTwoLogsKeepsTheLaterWritesByARebuild() throws Exception {
         Path crashed;
         try (Database database = new Database(root.resolve("original"))) {
             Field field = Database.class.getDeclaredField("rocks");
@@ -146,7 +148,9 @@ class LogDamageTest {
             } else {
                 Files.write(logFile, Arrays.copyOf(Files.readAllBytes(logFile), length));
             }
-            assertLossIsReported(directory);
+            assertThat(assertLossIsReported(directory))
+                    .hasSizeLessThan(WRITE_COUNT)
+                    .contains(WRITE_COUNT - 1);
         }
     }
 
@@ -250,19 +254,21 @@ class LogDamageTest {
         }
     }
 
-    private static void assertLossIsReported(Path directory) throws IOException {
+    /** Returns the writes that remain. */
+    private static List<Integer> assertLossIsReported(Path directory) throws IOException {
         Map<Path, Integer> expectedFiles = hashFiles(directory);
-        assertThatThrownBy(() -> Database.openForVerification(directory))
-                .hasMessageContaining("confirmed writes are lost");
+        assertThatThrownBy(() -> Database.openForVerification(directory)).hasMessageContaining("the write-ahead log");
         assertThat(hashFiles(directory)).isEqualTo(expectedFiles);
-        for (int startCount = 0; startCount < 2; startCount++) {
-            try (Database database = new Database(directory)) {
-                List<Integer> indexes = listStoredIndexes(database);
+        DiskRepair.openDatabase(directory, RandomRows.IDENTITY).close();
+        try (Database database = new Database(directory)) {
+            assertThat(readCause(database)).isIn(DataLoss.Cause.DAMAGED_LOG, DataLoss.Cause.DAMAGED_STORE);
+            List<Integer> indexes = listStoredIndexes(database);
+            if (readCause(database) == DataLoss.Cause.DAMAGED_LOG) {
                 assertThat(indexes)
                         .hasSizeLessThan(WRITE_COUNT)
                         .isEqualTo(IntStream.range(0, indexes.size()).boxed().toList());
-                assertThat(readCause(database)).isEqualTo(DataLoss.Cause.DAMAGED_LOG);
             }
+            return indexes;
         }
     }
 
@@ -284,7 +290,7 @@ class LogDamageTest {
     }
 
     private static byte[] createKey(int index) {
-        return Table.TAIL_ROWS.createKey(index);
+        return Table.REISSUED_EVENTS.createKey(index);
     }
 
     private static DataLoss.@Nullable Cause readCause(Database database) {

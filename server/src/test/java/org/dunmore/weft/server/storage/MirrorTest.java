@@ -41,7 +41,7 @@ class MirrorTest {
             Path damaged = FileFault.copyDatabase(directory, root.resolve("damaged"));
             String name = directory.relativize(file).toString();
             fault.damageFile(damaged.resolve(name), random);
-            try (Database database = DiskRepair.openDatabase(damaged)) {
+            try (Database database = DiskRepair.openDatabase(damaged, RandomRows.IDENTITY)) {
                 rows.assertMatches(database, name);
                 database.getScrubber().runPass();
                 if (DataFile.findKind(name) != null || name.equals("CURRENT")) {

@@ -5,18 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.store.Table;
 
 /** Random writes that fill every kind of {@link DataFile}, and the rows that they must leave. */
 final class RandomRows {
     private static final int KEY_COUNT = 3000;
+    private static final SigningKey KEY = SigningKey.generate();
+    static final ServerIdentity IDENTITY =
+            new ServerIdentity(new CertificateAuthority(KEY).issueCertificate("north", KEY.getPublicKey(), 1), KEY);
 
     private final Random random;
     private final NavigableMap<Integer, ByteBuffer> expectedRows = new TreeMap<>();
+
+    private final Set<ByteBuffer> writtenValues = new HashSet<>();
 
     RandomRows(Random random) {
         this.random = random;
@@ -38,6 +48,10 @@ final class RandomRows {
 
     NavigableMap<Integer, ByteBuffer> getExpectedRows() {
         return expectedRows;
+    }
+
+    boolean wasWritten(ByteBuffer value) {
+        return writtenValues.contains(value);
     }
 
     /** Writes three tables, each of which overwrites and deletes rows of the earlier ones, and a write-ahead log. */
@@ -78,6 +92,7 @@ final class RandomRows {
                     expectedRows.remove(index);
                 } else {
                     store.put(createKey(index), value);
+                    writtenValues.add(ByteBuffer.wrap(value));
                     expectedRows.put(index, ByteBuffer.wrap(value));
                 }
             }

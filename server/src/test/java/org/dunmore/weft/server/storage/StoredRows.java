@@ -16,6 +16,16 @@ public final class StoredRows {
         }
     }
 
+    public static void deleteRows(Path directory, byte[]... keyPrefixes) {
+        try (Database database = new Database(directory)) {
+            List<Database.Write> writes = new ArrayList<>();
+            for (byte[] prefix : keyPrefixes) {
+                new OverlayStore(database).scanPrefix(prefix, (key, _) -> writes.add(new Database.Write(key, null)));
+            }
+            database.writeBatch(writes, true);
+        }
+    }
+
     /** Replaces text in uncompressed rows. Both texts must have the same length. */
     public static void replaceText(Path directory, String oldText, String newText) {
         try (Database database = new Database(directory)) {

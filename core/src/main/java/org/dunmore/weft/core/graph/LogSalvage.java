@@ -1,0 +1,290 @@
+package org.dunmore.weft.core.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the events of one room from a store that may lack any row of any table. A row names its origin and its sender by
+ * index. Where those tables are damaged, it tries the known servers and users until the event has its stored ID.
+ */
+public final class LogSalvage implements RowContext {
+    private final KeyValueStore store;
+    private final int roomNumber;
+    private final Collection<ServerCertificate> knownCertificates;
+    private final TextStore texts;
+    private final ReadableRows rows;
+    private final @Nullable StateGraph stateGraph;
+    private final EventCodec codec = new EventCodec();
+    private final Map<Integer, ServerCertificate> originsByIndex = new HashMap<>();
+    private final Map<Integer, String> verifiedUserIds = new HashMap<>();
+    private final Set<String> candidateUserIds = new LinkedHashSet<>();
+    private final Map<List<String>, EventId> latestStateIds = new HashMap<>();
+
+    /** The argument of the last call of {@link #getUserId}. */
+    private int senderIndex;
+
+    private int unreadableCount;
+    private boolean hasCollectedUserIds;
+
+    private LogSalvage(
+            KeyValueStore store, int roomNumber, RoomCaches caches, Collection<ServerCertificate> knownCertificates) {
+        this.store = store;
+        this.roomNumber = roomNumber;
+        this.knownCertificates = knownCertificates;
+        texts = new TextStore(store, roomNumber, caches);
+        stateGraph = loadStateGraph(store, roomNumber, caches);
+        store.scanPrefix(Table.ORIGINS.createKey(roomNumber), (key, value) -> {
+            originsByIndex.put(Table.getKeyPart(key, 1), ServerCertificate.readTrusted(new ByteReader(value)));
+            return true;
+        });
+        rows = new ReadableRows(store, roomNumber, this);
+    }
+
+    /** Visits each room of which {@code store} has a row. {@code certificates} may be origins that no room lists any more. */
+    public static void forEachRoom(
+            KeyValueStore store, List<ServerCertificate> certificates, Consumer<LogSalvage> visitor) {
+        Map<ServerKey, ServerCertificate> certificatesByKey = new LinkedHashMap<>();
+        certificates.forEach(certificate -> certificatesByKey.put(certificate.key(), certificate));
+        store.scanPrefix(Table.ORIGINS.createKey(), (_, value) -> {
+            ServerCertificate certificate = ServerCertificate.readTrusted(new ByteReader(value));
+            certificatesByKey.putIfAbsent(certificate.key(), certificate);
+            return true;
+        });
+        RoomCaches caches = new RoomCaches(store.createPageCache());
+        for (int number = findNextRoom(store, 0); number >= 0; number = findNextRoom(store, number + 1)) {
+            visitor.accept(new LogSalvage(store, number, caches, certificatesByKey.values()));
+        }
+    }
+
+    /** Returns null if both the list of rooms and the create event lack it. */
+    public @Nullable RoomId findRoomId() {
+        byte[] stored = store.get(Table.ROOMS.createKey(roomNumber));
+        EventId id = stored != null ? EventId.read(new ByteReader(stored)) : getId(0);
+        return id.equals(EventId.ZERO) ? null : new RoomId(id);
+    }
+
+    /** Returns how many events {@link #readEvents} has found missing or unreadable. The end of the log may lack more. */
+    public int getUnreadableCount() {
+        return unreadableCount + rows.countMissingRows();
+    }
+
+    /** Visits the readable events that {@code holder} lacks, in order, in the groups in which they were appended. */
+    public void readEvents(RoomId roomId, @Nullable Room holder, Consumer<List<SalvagedEvent>> visitor) {
+        BitSet absentPositions = new BitSet();
+        List<SalvagedEvent> group = new ArrayList<>();
+        for (int position = rows.findNextPosition(0); position >= 0; ) {
+            StoredEvent row = requireNonNull(rows.findRow(position));
+            absentPositions.set(position, holder == null || !isHeld(row, holder, absentPositions));
+            SalvagedEvent event = absentPositions.get(position) || row.isState() ? readEvent(row, roomId) : null;
+            if (absentPositions.get(position) && event != null) {
+                group.add(event);
+            } else if (absentPositions.get(position)) {
+                unreadableCount++;
+            }
+            position = rows.findNextPosition(position + 1);
+            if (!group.isEmpty() && (row.isCutPoint() || position != row.getPosition() + 1)) {
+                visitor.accept(group);
+                group = new ArrayList<>();
+            }
+        }
+    }
+
+    @Override
+    public TextStore getTexts() {
+        return texts;
+    }
+
+    /** Returns "" for an unknown user. */
+    @Override
+    public String getUserId(int keyIndex) {
+        senderIndex = keyIndex;
+        String verified = verifiedUserIds.get(keyIndex);
+        try {
+            return verified != null
+                    ? verified
+                    : stateGraph == null ? "" : stateGraph.getKey(keyIndex).stateKey();
+        } catch (RuntimeException _) {
+            return "";
+        }
+    }
+
+    private static boolean isHeld(StoredEvent row, Room holder, BitSet absentPositions) {
+        return Arrays.stream(row.getParentPositions()).noneMatch(absentPositions::get)
+                && ((row.getPosition() < holder.getLength()
+                                && holder.getEvent(row.getPosition()).getId().equals(row.getId()))
+                        || holder.findPosition(row.getId()) >= 0);
+    }
+
+    private @Nullable SalvagedEvent readEvent(StoredEvent row, RoomId roomId) {
+        EventBody body = readBody(row);
+        if (body == null) {
+            return null;
+        }
+        EventId replacedId = recordState(row, body);
+        EventId[] citedIds =
+                Arrays.stream(row.getParentPositions()).mapToObj(this::getId).toArray(EventId[]::new);
+        ServerCertificate storedOrigin = originsByIndex.get(row.getOriginIndex());
+        Event event = null;
+        if (!Arrays.asList(citedIds).contains(EventId.ZERO)) {
+            event = findMatchingEvent(row, roomId, citedIds, body);
+        } else if (storedOrigin != null && Identifiers.isUserOfServer(body.sender(), storedOrigin.name())) {
+            event = assembleEvent(row, roomId, storedOrigin, citedIds, body);
+        }
+        if (event == null) {
+            return null;
+        }
+        byte[] certificate = row.getSequence() == 1
+                ? requireNonNull(originsByIndex.get(row.getOriginIndex())).encoded()
+                : new byte[0];
+        return new SalvagedEvent(event, row.getSignature(), certificate, replacedId);
+    }
+
+    /** Returns null if the text is missing. */
+    private @Nullable EventBody readBody(StoredEvent row) {
+        senderIndex = -1;
+        try {
+            return row.getBody();
+        } catch (NullPointerException | IndexOutOfBoundsException | MalformedDataException _) {
+            return null;
+        }
+    }
+
+    /** Returns {@link SalvagedEvent#replacedId}. */
+    private EventId recordState(StoredEvent row, EventBody body) {
+        String stateKey = body.stateKey();
+        if (stateKey == null || !row.isAccepted()) {
+            return EventId.ZERO;
+        }
+        return Objects.requireNonNullElse(
+                latestStateIds.put(List.of(body.type(), stateKey), row.getId()), EventId.ZERO);
+    }
+
+    private @Nullable Event findMatchingEvent(StoredEvent row, RoomId roomId, EventId[] citedIds, EventBody body) {
+        int keyIndex = senderIndex;
+        ServerCertificate storedOrigin = originsByIndex.get(row.getOriginIndex());
+        for (ServerCertificate origin : storedOrigin != null ? List.of(storedOrigin) : knownCertificates) {
+            Event event = assembleEvent(row, roomId, origin, citedIds, body);
+            if (!matchesId(event)) {
+                event = keyIndex < 0 || verifiedUserIds.containsKey(keyIndex)
+                        ? null
+                        : listCandidateUserIds().stream()
+                                .filter(userId -> Identifiers.isUserOfServer(userId, origin.name()))
+                                .map(userId -> new EventBody(
+                                        userId, body.type(), body.stateKey(), body.content(), body.erasure()))
+                                .map(candidate -> assembleEvent(row, roomId, origin, citedIds, candidate))
+                                .filter(this::matchesId)
+                                .findFirst()
+                                .orElse(null);
+            }
+            if (event != null) {
+                originsByIndex.put(row.getOriginIndex(), origin);
+                if (keyIndex >= 0) {
+                    verifiedUserIds.put(keyIndex, event.body().sender());
+                    candidateUserIds.remove(event.body().sender());
+                }
+                return event;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the users whom the readable member events name, apart from those whose index is known. */
+    private Set<String> listCandidateUserIds() {
+        if (!hasCollectedUserIds) {
+            hasCollectedUserIds = true;
+            for (int position = rows.findNextPosition(0);
+                    position >= 0;
+                    position = rows.findNextPosition(position + 1)) {
+                StoredEvent row = requireNonNull(rows.findRow(position));
+                EventBody body = row.isState() && row.getType().equals(EventTypes.MEMBER) ? readBody(row) : null;
+                if (body != null) {
+                    candidateUserIds.add(requireNonNull(body.stateKey()));
+                }
+            }
+        }
+        return candidateUserIds;
+    }
+
+    private static Event assembleEvent(
+            StoredEvent row, RoomId roomId, ServerCertificate origin, EventId[] citedIds, EventBody body) {
+        int firstParent = row.getSequence() > 1 ? 1 : 0;
+        return new Event(
+                row.getId(),
+                row.getFormat(),
+                citedIds.length == 0 ? EventId.ZERO : roomId.createEventId(),
+                origin.key(),
+                row.getSequence(),
+                firstParent == 1 ? citedIds[0] : EventId.ZERO,
+                Arrays.stream(citedIds).skip(firstParent).sorted().toArray(EventId[]::new),
+                row.getTimestamp(),
+                body);
+    }
+
+    private boolean matchesId(Event event) {
+        try {
+            return Arrays.equals(Sha256.hash(codec.encode(event)), event.id().toBytes());
+        } catch (MalformedDataException _) {
+            return false;
+        }
+    }
+
+    private EventId getId(int position) {
+        StoredEvent row = rows.findRow(position);
+        return row == null ? EventId.ZERO : row.getId();
+    }
+
+    /** Returns the first room number from {@code minNumber} on, or -1. */
+    private static int findNextRoom(KeyValueStore store, int minNumber) {
+        return Stream.of(Table.ROOMS, Table.SEGMENTS, Table.TAIL_ROWS)
+                .flatMap(table ->
+                        store.listKeys(table.createKey(minNumber), table.createKey(Integer.MAX_VALUE), 1).stream())
+                .mapToInt(key -> Table.getKeyPart(key, 0))
+                .min()
+                .orElse(-1);
+    }
+
+    /** Returns null if the table has a gap, because the later indexes would then name other users. */
+    private static @Nullable StateGraph loadStateGraph(KeyValueStore store, int roomNumber, RoomCaches caches) {
+        List<byte[]> keys = store.listKeys(
+                Table.STATE_EVENTS.createKey(roomNumber),
+                Table.STATE_EVENTS.createKey(roomNumber + 1),
+                Integer.MAX_VALUE);
+        try {
+            return keys.isEmpty() || Table.getKeyPart(keys.getLast(), 1) != keys.size() - 1
+                    ? null
+                    : new StateGraph(store, roomNumber, caches.state(), _ -> EventBody.MERGE);
+        } catch (RuntimeException _) {
+            // Another table of the state is damaged.
+            return null;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package org.dunmore.weft.core.graph;
+
+import java.util.List;
+import java.util.Optional;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.Erasure;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event from another store, in a form that depends on nothing in that store.
+ *
+ * @param event cites {@link EventId#ZERO} in place of each parent whose row was unreadable
+ * @param certificate that of the origin if the event starts its chain, and otherwise empty
+ * @param replacedId the latest earlier event of that log with the same type and state key, or {@link EventId#ZERO}
+ */
+public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] certificate, EventId replacedId) {
+    public static SalvagedEvent read(ByteReader in) {
+        Event event = new Event(
+                EventId.read(in),
+                in.readByte(),
+                EventId.read(in),
+                ServerKey.read(in),
+                in.readVarint(),
+                EventId.read(in),
+                in.readList(Event.MAX_PARENTS, "parent count", EventId::read).toArray(EventId[]::new),
+                in.readLong(),
+                new EventBody(
+                        in.readTrustedString(),
+                        in.readTrustedString(),
+                        in.readBoolean() ? in.readTrustedString() : null,
+                        in.readBytes(in.readVarint()),
+                        in.readBoolean() ? Erasure.read(in) : null));
+        byte[] signature = in.readBytes(in.readVarint());
+        return new SalvagedEvent(
+                event, signature.length == 0 ? null : signature, in.readBytes(in.readVarint()), EventId.read(in));
+    }
+
+    public void write(ByteWriter out) {
+        event.id().write(out);
+        event.roomReference().write(out.writeByte(event.format()));
+        event.origin().write(out);
+        event.previous().write(out.writeVarint(event.sequence()));
+        out.writeList(List.of(event.parents()), EventId::write).writeLong(event.timestamp());
+        EventBody body = event.body();
+        out.writeString(body.sender()).writeString(body.type()).writeBoolean(body.isState());
+        Optional.ofNullable(body.stateKey()).ifPresent(out::writeString);
+        out.writeSizedBytes(body.content()).writeBoolean(body.erasure() != null);
+        Optional.ofNullable(body.erasure()).ifPresent(erasure -> erasure.write(out));
+        out.writeSizedBytes(signature == null ? new byte[0] : signature).writeSizedBytes(certificate);
+        replacedId.write(out);
+    }
+}

@@ -1,0 +1,140 @@
+package org.dunmore.weft.federation.recovery;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns the {@link SalvagedEvents} to their rooms. Those behind a gap wait until a member has filled it, and are
+ * {@linkplain EventReissuer sent again} if every member has been compared in vain.
+ */
+public final class SalvageImporter {
+    private static final int SLICES_PER_TASK = 4;
+    private static final long POLL_MILLIS = 1000;
+
+    /** After a pass, a room waits this multiple of the pass's duration for the next. */
+    private static final int PAUSE_FACTOR = 3;
+
+    private static final long MAX_PAUSE_MILLIS = 10_000;
+
+    /** The last pass of a room, which began at {@code roomLength}. */
+    private record Progress(SalvagePass pass, int roomLength, long nextPassMillis) {}
+
+    private final NodeContext context;
+    private final Replicator replicator;
+    private final RoomRecovery recovery;
+    private final BooleanSupplier storageAvailable;
+    private final Alarm alarm;
+    private final SequencedSet<RoomId> unvisitedRoomIds;
+    private final Map<RoomId, Progress> waitingRooms = new LinkedHashMap<>();
+    private @Nullable SalvagePass currentPass;
+    private int passRoomLength;
+    private long passStartMillis;
+
+    private SalvageImporter(
+            NodeContext context, Replicator replicator, RoomRecovery recovery, BooleanSupplier storageAvailable) {
+        this.context = context;
+        this.replicator = replicator;
+        this.recovery = recovery;
+        this.storageAvailable = storageAvailable;
+        unvisitedRoomIds = new LinkedHashSet<>(SalvagedEvents.listRoomIds(context.store()));
+        alarm = new Alarm(context.scheduler(), this::runSlices);
+    }
+
+    /** Does nothing unless the store has salvaged events. */
+    public static void startImport(
+            NodeContext context, Replicator replicator, RoomRecovery recovery, BooleanSupplier storageAvailable) {
+        SalvageImporter importer = new SalvageImporter(context, replicator, recovery, storageAvailable);
+        if (!importer.unvisitedRoomIds.isEmpty()) {
+            recovery.setSalvageImporter(importer);
+            importer.alarm.wakeNow();
+        }
+    }
+
+    /** Returns whether an answer about the room, or about all rooms if it is null, could contradict an event on this disk. */
+    boolean blocksAnswers(@Nullable RoomId roomId) {
+        if (roomId == null) {
+            return !unvisitedRoomIds.isEmpty();
+        }
+        Progress progress = waitingRooms.get(roomId);
+        return unvisitedRoomIds.contains(roomId)
+                || (progress != null && progress.pass.hasRemainingRestriction && getRoomLength(roomId) > 0);
+    }
+
+    /** Returns whether events have yet to enter the room, or any room if it is null. One without its create event has none. */
+    boolean hasPendingEvents(@Nullable RoomId roomId) {
+        return roomId == null
+                ? !unvisitedRoomIds.isEmpty() || waitingRooms.keySet().stream().anyMatch(this::hasPendingEvents)
+                : unvisitedRoomIds.contains(roomId) || (waitingRooms.containsKey(roomId) && getRoomLength(roomId) > 0);
+    }
+
+    private void runSlices() {
+        for (int count = 0; count < SLICES_PER_TASK && storageAvailable.getAsBoolean(); count++) {
+            SalvagePass pass = currentPass != null ? currentPass : startPass();
+            if (pass == null) {
+                break;
+            }
+            currentPass = pass;
+            alarm.wakeAfter(1);
+            if (!pass.runSlice()) {
+                finishPass(pass);
+            }
+        }
+        if (!unvisitedRoomIds.isEmpty() || !waitingRooms.isEmpty()) {
+            alarm.wakeAfter(POLL_MILLIS);
+        }
+    }
+
+    private @Nullable SalvagePass startPass() {
+        if (!unvisitedRoomIds.isEmpty()) {
+            return createPass(unvisitedRoomIds.getFirst(), null);
+        }
+        for (Progress progress : waitingRooms.values()) {
+            Room room = context.rooms().findRoom(progress.pass.roomId);
+            if (room == null || context.scheduler().getNow() < progress.nextPassMillis) {
+                continue;
+            }
+            if (room.getLength() > progress.roomLength) {
+                return createPass(room.getId(), null);
+            }
+            if (recovery.hasComparedHolders(room, progress.pass.namedServers)) {
+                return createPass(room.getId(), new EventReissuer(context, room));
+            }
+        }
+        return null;
+    }
+
+    private SalvagePass createPass(RoomId roomId, @Nullable EventReissuer reissuer) {
+        passRoomLength = getRoomLength(roomId);
+        passStartMillis = context.scheduler().getNow();
+        return new SalvagePass(context, replicator, roomId, reissuer);
+    }
+
+    private void finishPass(SalvagePass pass) {
+        currentPass = null;
+        unvisitedRoomIds.remove(pass.roomId);
+        waitingRooms.remove(pass.roomId);
+        if (pass.remainingCount > 0) {
+            long now = context.scheduler().getNow();
+            waitingRooms.put(
+                    pass.roomId,
+                    new Progress(
+                            pass,
+                            passRoomLength,
+                            now + Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * (now - passStartMillis))));
+        }
+    }
+
+    private int getRoomLength(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        return room == null ? 0 : room.getLength();
+    }
+}

@@ -1,0 +1,104 @@
+package org.dunmore.weft.federation.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.SalvagedEvent;
+import org.dunmore.weft.federation.reconcile.OfflinePackImport;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.PackCodec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One pass over the {@link SalvagedEvents} of a room. It imports those whose ancestors the room holds, as it would a peer's. */
+final class SalvagePass {
+    private static final Logger LOG = LoggerFactory.getLogger(SalvagePass.class);
+
+    final RoomId roomId;
+
+    /** The servers of the senders and members that the remaining events name. */
+    final Set<String> namedServers = new HashSet<>();
+
+    int remainingCount;
+
+    /** Whether a remaining event may limit what somebody can read or do. */
+    boolean hasRemainingRestriction;
+
+    private final NodeContext context;
+    private final Replicator replicator;
+    private final @Nullable EventReissuer reissuer;
+    private byte @Nullable [] key;
+    private @Nullable OfflinePackImport runningImport;
+
+    /** With a {@code reissuer}, no event remains. */
+    SalvagePass(NodeContext context, Replicator replicator, RoomId roomId, @Nullable EventReissuer reissuer) {
+        this.context = context;
+        this.replicator = replicator;
+        this.roomId = roomId;
+        this.reissuer = reissuer;
+    }
+
+    /** Returns whether work remains. */
+    boolean runSlice() {
+        if (runningImport != null) {
+            if (!runningImport.runSlice()) {
+                if (runningImport.getFailure() != null) {
+                    LOG.warn("cannot import salvaged events of {}: {}", roomId, runningImport.getFailure());
+                }
+                runningImport = null;
+                processChunk(requireNonNull(key), false);
+            }
+            return true;
+        }
+        key = SalvagedEvents.findNextKey(context.store(), roomId, key);
+        if (key != null) {
+            processChunk(key, true);
+        } else if (reissuer != null) {
+            reissuer.reportLoss();
+        }
+        return key != null;
+    }
+
+    private void processChunk(byte[] chunkKey, boolean mayImport) {
+        List<SalvagedEvent> events = SalvagedEvents.readChunk(context.store(), chunkKey);
+        SalvagedChunk chunk = SalvagedChunk.compareWithRoom(
+                events,
+                context.rooms().findRoom(roomId),
+                context.identity().certificate().key());
+        if (mayImport && !chunk.readyEvents().isEmpty()) {
+            runningImport = new OfflinePackImport(
+                    replicator.openReplica(roomId),
+                    context.getServerName(),
+                    PackCodec.encode(chunk.createPack(context.identity())));
+        } else if (reissuer != null) {
+            chunk.absentEvents().forEach(reissuer::reissueEvent);
+            context.store().delete(chunkKey);
+        } else {
+            chunk.absentEvents()
+                    .forEach(salvaged -> recordRemaining(salvaged.event().body()));
+            if (chunk.absentEvents().size() < events.size()) {
+                SalvagedEvents.writeChunk(context.store(), chunkKey, chunk.absentEvents());
+            }
+        }
+    }
+
+    private void recordRemaining(EventBody body) {
+        remainingCount++;
+        hasRemainingRestriction |= body.isState()
+                || body.type().equals(EventTypes.REDACTION)
+                || body.type().equals(EventTypes.ERASURE);
+        Stream.of(body.sender(), Objects.requireNonNullElse(body.stateKey(), ""))
+                .filter(Identifiers::isUserId)
+                .forEach(userId -> namedServers.add(Identifiers.getServerName(userId)));
+    }
+}

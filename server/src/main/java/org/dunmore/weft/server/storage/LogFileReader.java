@@ -1,0 +1,60 @@
+package org.dunmore.weft.server.storage;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+
+/** Reads every intact batch of a write-ahead log, also those behind damage, which RocksDB would drop. */
+final class LogFileReader {
+    private static final int FULL = 1;
+    private static final int FIRST = 2;
+    private static final int MIDDLE = 3;
+    private static final int LAST = 4;
+    private static final int BATCH_HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
+    private LogFileReader() {}
+
+    static void readRows(byte[] file, Consumer<RowVersion> visitor) {
+        ByteWriter batch = new ByteWriter();
+        boolean hasStart = false;
+        for (LogFileCheck.Fragment fragment : LogFileCheck.listValidFragments(file)) {
+            if (fragment.type() == FULL || fragment.type() == FIRST) {
+                batch.clear();
+                hasStart = true;
+            } else {
+                hasStart &= !fragment.followsDamage() && (fragment.type() == MIDDLE || fragment.type() == LAST);
+            }
+            batch.writeBytes(file, fragment.offset(), fragment.length());
+            if (hasStart && (fragment.type() == FULL || fragment.type() == LAST)) {
+                parseBatch(batch.toByteArray()).forEach(visitor);
+                hasStart = false;
+            }
+        }
+    }
+
+    private static List<RowVersion> parseBatch(byte[] batch) {
+        List<RowVersion> rows = new ArrayList<>();
+        try {
+            long sequenceNumber =
+                    ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN).getLong(0);
+            ByteReader reader = new ByteReader(batch, BATCH_HEADER_BYTES, batch.length);
+            while (reader.getRemaining() > 0) {
+                int type = reader.readVarint(RowVersion.VALUE, "write type");
+                byte[] key = reader.readBytes(reader.readVarint());
+                rows.add(new RowVersion(
+                        key,
+                        sequenceNumber++,
+                        type,
+                        reader.readBytes(type == RowVersion.VALUE ? reader.readVarint() : 0)));
+            }
+            return rows;
+        } catch (MalformedDataException | IndexOutOfBoundsException _) {
+            return List.of();
+        }
+    }
+}

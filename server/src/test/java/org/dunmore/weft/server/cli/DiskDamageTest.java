@@ -1,0 +1,299 @@
+package org.dunmore.weft.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.dunmore.weft.server.storage.FileFault;
+import org.dunmore.weft.server.storage.StoredRows;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** The disk of north is damaged in a split, while it holds the only copy of its newest messages. */
+class DiskDamageTest extends FederationFixture {
+    private static final int SEGMENT_ROW_COUNT = 256;
+    private static final int UNSHARED_COUNT = 30;
+
+    private final Random random = new Random(Long.getLong("weft.damage.seed", 1));
+    private final List<String> sentTexts = new ArrayList<>();
+    private Path data;
+
+    @BeforeEach
+    void locateData() {
+        data = directory.resolve("north/data");
+    }
+
+    @Test
+    void damageToEveryFileLosesNothingAndIsReported() throws Exception {
+        JsonClient bob = startSplit();
+        JsonClient carol = federation.registerUser("north", "carol");
+        carol.post("/logout", Map.of());
+        JsonNode expected = getSummary("north");
+        federation.stopServer("north");
+        for (Path file : FileFault.listFiles(data)) {
+            selectFault().damageFile(file, random);
+        }
+        assertThatThrownBy(() -> runOn("north", "verify")).hasMessageContaining("repairs them from its mirror");
+
+        federation.startServer("north");
+
+        assertThat(getSummary("north")).isEqualTo(expected);
+        assertThat(listTexts(alice)).isEqualTo(sentTexts);
+        assertThatThrownBy(() -> carol.get("/account/whoami")).hasMessageContaining("token");
+        assertThat(listReports("repaired")).anyMatch(report -> report.contains(".log"));
+        try (InputStream metrics = URI.create("http://"
+                        + HostAndPort.format(ServerConfig.load(federation.getConfigFile("north"))
+                                .admin()
+                                .listen()) + "/metrics")
+                .toURL()
+                .openConnection(Proxy.NO_PROXY)
+                .getInputStream()) {
+            assertThat(new String(metrics.readAllBytes(), UTF_8))
+                    .containsPattern("damage_reports_total.outcome=\"repaired\". [1-9]");
+        }
+        assertThat(runOn("north", "doctor")).containsPattern("warning +damage .*repaired: [0-9]+\\.log");
+        healSplit();
+        assertThat(listTexts(bob)).isEqualTo(sentTexts);
+    }
+
+    /** Only the write-ahead log holds the unshared messages, and an inverted bit there destroys at most one of them. */
+    @Test
+    void randomDamageWithoutAMirrorLosesNoIntactMessage() throws Exception {
+        JsonClient bob = startSplit();
+        federation.stopServer("north");
+        for (String name : List.of("north", "south")) {
+            DataDirectories.copyFiles(directory.resolve(name + "/data"), directory.resolve(name + "/saved"));
+        }
+        List<String> kinds = List.of(".log", ".sst", ".blob", "MANIFEST");
+        for (int round = 0; round < Integer.getInteger("weft.damage.rounds", kinds.size()); round++) {
+            for (String name : List.of("north", "south")) {
+                DataDirectories.deleteDirectory(directory.resolve(name + "/data"));
+                DataDirectories.copyFiles(directory.resolve(name + "/saved"), directory.resolve(name + "/data"));
+            }
+            String kind = kinds.get(round % kinds.size());
+            List<Path> files = FileFault.listFiles(data).stream()
+                    .filter(file -> String.valueOf(file.getFileName()).contains(kind))
+                    .toList();
+            FileFault fault = kind.equals(".log") ? FileFault.BIT_FLIP : selectFault();
+            fault.damageFile(files.get(random.nextInt(files.size())), random);
+            Files.createFile(data.resolve("DAMAGED"));
+
+            federation.startServer("north");
+            federation.startServer("south");
+
+            int minCount = sentTexts.size() - (kind.equals(".log") ? 1 : 0);
+            assertThatCode(() -> waitUntil(() -> listTexts(bob).size() >= minCount))
+                    .as("%s of %s in round %d", fault, kind, round)
+                    .doesNotThrowAnyException();
+            awaitEqualRooms();
+            assertThat(sentTexts).containsSubsequence(listTexts(bob));
+            federation.stopServer("south");
+            federation.stopServer("north");
+            runOn("north", "verify");
+        }
+    }
+
+    @Test
+    void rebuildKeepsEventIdsLoginsAndTransactionsWithoutAnyDerivedTable() throws Exception {
+        JsonClient bob = startSplit();
+        String lastId = sendText("last");
+        JsonNode expected = getSummary("north");
+        AtomicReference<String> syncToken =
+                new AtomicReference<>(alice.get("/sync").path("next_batch").asString());
+
+        restartWithout(
+                Table.ROOMS.createKey(),
+                Table.ORIGINS.createKey(),
+                Table.STATE_EVENTS.createKey(),
+                Table.PACKS.createKey());
+
+        assertThat(listTexts(alice)).isEqualTo(sentTexts);
+        assertThat(getSummary("north")).isEqualTo(expected);
+        assertThat(sendText("last")).isEqualTo(lastId);
+        String newId = sendText("new");
+        waitUntil(() -> {
+            JsonNode response = alice.get("/sync?since=" + syncToken.get());
+            syncToken.set(response.path("next_batch").asString());
+            return response.toString().contains(newId);
+        });
+        healSplit();
+        assertThat(listTexts(bob)).isEqualTo(sentTexts.stream().distinct().toList());
+        assertThat(listReports("lost")).isEmpty();
+        runOn("north", "erase");
+        assertThat(data.resolve("rebuild.replaced")).doesNotExist();
+    }
+
+    @Test
+    void eventsBehindAGapWaitForAMemberAndKeepTheirIds() throws Exception {
+        String otherRoomId = TrainingRun.createRoom(alice, "other");
+        JsonClient bob = startSplit();
+        JsonNode expected = getSummary("north");
+
+        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
+        TrainingRun.sendMessages(alice, otherRoomId, 1);
+        federation.stopServer("north");
+        federation.startServer("north");
+
+        assertThat(listReports("damaged")).anyMatch(report -> report.contains(roomId));
+        healSplit();
+        waitUntil(() -> getSummary("south").equals(expected));
+        assertThat(listTexts(bob)).isEqualTo(sentTexts);
+        assertThat(listReports("lost")).isEmpty();
+    }
+
+    @Test
+    void roomWhoseRedactionWaitsBehindAGapDoesNotAnswer() throws Exception {
+        String secretId = sendText("secret");
+        startSplit();
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + secretId + "/1", Map.of());
+
+        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
+        TrainingRun.sendMessages(alice, TrainingRun.createRoom(alice, "other"), 1);
+        alice.get("/joined_rooms");
+        CompletableFuture<List<String>> texts = CompletableFuture.supplyAsync(() -> listTexts(alice));
+
+        assertThatThrownBy(() -> texts.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        healSplit();
+        assertThat(texts.get()).isEqualTo(sentTexts.subList(1, sentTexts.size()));
+    }
+
+    @Test
+    void eventsBehindADestroyedOneAreSentAgainWithTheirRepliesAndBans() throws Exception {
+        JsonClient bob = addSouth();
+        federation.stopServer("south");
+        sendTexts(
+                "before",
+                SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        sendTexts("destroyed", SEGMENT_ROW_COUNT);
+        String questionId = sendText("question");
+        alice.sendRequest(
+                "PUT",
+                "/rooms/" + roomId + "/send/m.reaction/1",
+                Map.of("m.relates_to", Map.of("rel_type", "m.annotation", "event_id", questionId, "key", "+")));
+        alice.post("/rooms/" + roomId + "/ban", Map.of("user_id", "@mallory:south"));
+        runOn("north", "erase");
+
+        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
+        federation.startServer("south");
+
+        waitUntil(() -> !listReports("lost").isEmpty());
+        awaitEqualRooms();
+        assertThat(sentTexts).containsSubsequence(listTexts(bob));
+        assertThat(listTexts(bob))
+                .containsAll(sentTexts.stream()
+                        .filter(text -> !text.contains("destroyed"))
+                        .toList());
+        JsonNode newest =
+                bob.get("/rooms/" + roomId + "/messages?dir=b&limit=3").path("chunk");
+        assertThat(newest.path(0).path("content").path("membership").asString()).isEqualTo("ban");
+        assertThat(newest.path(1).path("content").path("m.relates_to").path("event_id"))
+                .isEqualTo(newest.path(2).path("event_id"));
+        assertThatThrownBy(() -> runOn("north", "doctor")).hasMessageContaining("lost: " + roomId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rebuild.complete", "rebuild.installing"})
+    void startFinishesAnInterruptedInstallation(String stepName) throws Exception {
+        JsonNode expected = getSummary("north");
+        federation.stopServer("north");
+        DataDirectories.copyFiles(data, data.resolve(stepName));
+        Files.delete(
+                stepName.equals("rebuild.complete") ? data.resolve("CURRENT") : data.resolve(stepName + "/CURRENT"));
+        Files.createDirectories(data.resolve("rebuild.partial/rows"));
+
+        federation.startServer("north");
+
+        assertThat(getSummary("north")).isEqualTo(expected);
+        assertThat(data.resolve(stepName)).doesNotExist();
+        assertThat(data.resolve("rebuild.partial")).doesNotExist();
+    }
+
+    /** Shares over two segments, which a restart moves to tables, and sends further messages without south. */
+    private JsonClient startSplit() throws Exception {
+        JsonClient bob = addSouth();
+        sendTexts("shared", 2 * SEGMENT_ROW_COUNT);
+        awaitEqualRooms();
+        federation.stopServer("south");
+        federation.stopServer("north");
+        federation.startServer("north");
+        sendTexts("unshared", UNSHARED_COUNT);
+        return bob;
+    }
+
+    private void healSplit() throws InterruptedException {
+        federation.startServer("south");
+        awaitEqualRooms();
+    }
+
+    /** Restarts north as if damage to both copies had destroyed exactly the rows with {@code keyPrefixes}. */
+    private void restartWithout(byte[]... keyPrefixes) throws IOException {
+        federation.stopServer("north");
+        StoredRows.deleteRows(data, keyPrefixes);
+        FileFault.deleteMirror(data);
+        Files.delete(data.resolve("CURRENT"));
+        federation.startServer("north");
+    }
+
+    private FileFault selectFault() {
+        return List.of(FileFault.values()).get(random.nextInt(FileFault.values().length));
+    }
+
+    private void sendTexts(String prefix, int count) {
+        IntStream.range(0, count).forEach(index -> sendText(prefix + "-" + index));
+    }
+
+    private String sendText(String name) {
+        sentTexts.add("text-" + name);
+        return alice.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/" + name,
+                        Map.of("msgtype", "m.text", "body", sentTexts.getLast()))
+                .path("event_id")
+                .asString();
+    }
+
+    private List<String> listTexts(JsonClient user) {
+        return user.get("/rooms/" + roomId + "/messages?dir=f&limit=1000")
+                .path("chunk")
+                .valueStream()
+                .map(event -> event.path("content").path("body").asString(""))
+                .filter(text -> text.startsWith("text-"))
+                .toList();
+    }
+
+    private List<String> listReports(String outcome) {
+        return federation
+                .createAdminClient("north")
+                .get("/status")
+                .path("damage")
+                .path("reports")
+                .valueStream()
+                .filter(report -> report.path("outcome").asString().equals(outcome))
+                .map(JsonNode::toString)
+                .toList();
+    }
+}
