@@ -328,10 +328,11 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        if (bundles.canAnswerInviteOffline(roomId, userId)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return joinFetcher
+        return bundles.prepareJoin(roomId, userId).thenCompose(isPrepared -> isPrepared ? CompletableFuture.completedFuture(null) : fetchHistory(roomId, userId, candidateServers));
+ }
+
+ private CompletableFuture<Void> fetchHistory(RoomId roomId, String userId, List<String> candidateServers) {
+return joinFetcher
                 .prepareJoin(roomId, userId, invites.listSourceNames(userId, roomId), candidateServers)
                 .thenCompose(_ -> invites.findInviteId(userId, roomId)
                         .map(inviteId -> joinFetcher.awaitInvite(roomId, userId, inviteId))
@@ -341,6 +342,7 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public void declineInvite(String userId, RoomId roomId) {
         invites.declineInvite(userId, roomId);
+ joinFetcher.cancelJoins(roomId, userId);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.bundle;
 
+import org.dunmore.weft.federation.wire.Message.Heads;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -65,7 +66,10 @@ public final class BundleImport {
     private final Set<RoomId> unreadRoomIds = new LinkedHashSet<>();
     private final List<IncompleteRoom> incompleteRooms = new ArrayList<>();
     private final Map<RoomVersion, Boolean> powerEventCoverage = new HashMap<>();
-    private List<RoomId> listedRoomIds = List.of();
+    
+/** The listed rooms, without those that are only staged. */
+ private final Set<RoomId> listedRoomIds = new LinkedHashSet<>();
+
     private @Nullable String writerName;
 
     /** The ID of this server's data loss that the writer knew of. */
@@ -76,7 +80,11 @@ public final class BundleImport {
     /** The content of the removal record that precedes the heads of a room, until that room ends. */
     private Message.@Nullable Heads repeatedHeads;
 
-    private @Nullable OfflinePackImport currentPack;
+    /** Whether the writer has marked the next room as one for an invitee. */
+ private boolean precedesInvitedRoom;
+
+ private StagedRooms.@Nullable PackWriter stagedRoom;
+ private @Nullable OfflinePackImport currentPack;
     private @Nullable String packFailure;
     private @Nullable String failure;
     private boolean ended;
@@ -141,7 +149,7 @@ public final class BundleImport {
         unreadRoomIds.forEach(roomId -> incompleteRooms.add(new IncompleteRoom(roomId.toString(), "not read")));
         unreadRoomIds.clear();
         if (writerName != null && failure == null && incompleteRooms.isEmpty()) {
-            bundles.recovery.recordBundleComparison(getWriter(), answeredLossId, listedRoomIds);
+            bundles.recovery.recordBundleComparison(getWriter(), answeredLossId, List.copyOf(listedRoomIds));
         }
         return new Report(
                 writerName,
@@ -187,7 +195,8 @@ public final class BundleImport {
                 }
                 repeatedHeads = heads;
             }
-            case BundleRecord.END -> ended = true;
+            case BundleRecord.INVITED_ROOM -> precedesInvitedRoom = true;
+ case BundleRecord.END -> ended = true;
             default -> {
                 // A record of a later version is skipped.
             }
@@ -228,7 +237,7 @@ public final class BundleImport {
         if (roomCount > 0) {
             throw new MalformedDataException("the bundle has a second room list");
         }
-        listedRoomIds = roomIds;
+        listedRoomIds.addAll(roomIds);
         unreadRoomIds.addAll(roomIds);
         roomCount = unreadRoomIds.size();
         for (RoomReplica replica : bundles.replicator.getReplicas()) {
@@ -274,6 +283,11 @@ public final class BundleImport {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
+ if (isForInvitee(writer, heads.roomId())) {
+ stagedRoom = bundles.stagedRooms.startRoom(writer, heads);
+ listedRoomIds.remove(heads.roomId());
+ }
+ precedesInvitedRoom = false;
             }
             default -> {}
         }
@@ -285,7 +299,16 @@ public final class BundleImport {
                 _ -> bundles.holdings.holdsPowerEvents(room, requireNonNull(writerName)));
     }
 
-    private void countInvite(@Nullable InviteStatus status) {
+    /** An earlier release marks no room. After a data loss, its room may also be one that this server has joined. */
+ private boolean isForInvitee(String writer, RoomId roomId) {
+ Room room = bundles.context.rooms().findRoom(roomId);
+ if (room != null && room.getServers().getAdmittingServers().contains(bundles.context.getServerName())) {
+ return false;
+ }
+ return hasInviteRequest ? precedesInvitedRoom : repeatedHeads == null && !bundles.recovery.mayLackEvents(roomId) && bundles.inviteBundles.hasPendingReport(writer, roomId);
+ }
+
+ private void countInvite(@Nullable InviteStatus status) {
         if (status == InviteStatus.INBOX_FULL) {
             refusedInviteCount++;
         } else if (status != null) {
@@ -297,8 +320,9 @@ public final class BundleImport {
         if (currentRoom == null) {
             throw new MalformedDataException("the bundle has a pack before the heads of its room");
         }
-        if (packFailure == null) {
-            packEventCount = PackCodec.readEventCount(bytes);
+        if (stagedRoom != null) {
+ stagedRoom.addPack(bytes);
+ } else if (packFailure == null) { packEventCount = PackCodec.readEventCount(bytes);
             currentPack = new OfflinePackImport(bundles.replicator.openReplica(currentRoom.roomId()), writer, bytes);
         }
     }
@@ -321,7 +345,16 @@ public final class BundleImport {
         if (heads == null) {
             return;
         }
-        Room room = bundles.context.rooms().findRoom(heads.roomId());
+        if (stagedRoom != null) {
+ stagedRoom.finishRoom(failure == null);
+ if (failure != null) {
+ incompleteRooms.add(new IncompleteRoom(heads.roomId().toString(), "not read to its end"));
+ }
+ stagedRoom = null;
+ currentRoom = null;
+ return;
+ }
+ Room room = bundles.context.rooms().findRoom(heads.roomId());
         bundles.recovery.detectReturnedEvents(getWriter(), heads.roomId());
         if (room != null) {
             List<Head> heldHeads = Stream.concat(

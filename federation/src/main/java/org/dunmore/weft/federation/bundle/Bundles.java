@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.bundle;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -24,6 +25,7 @@ public final class Bundles {
     final Directory directory;
     final Replicator replicator;
     final KnownHoldings holdings;
+ final StagedRooms stagedRooms;
     final InviteReceipts receipts;
     final InviteBundles inviteBundles;
     final Pulls pulls;
@@ -52,7 +54,9 @@ public final class Bundles {
         recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
-        receipts = new InviteReceipts(context.store(), inviteBundles);
+        stagedRooms = new StagedRooms(context, replicator, holdings, inviteBundles);
+ invites.addListener(_ -> stagedRooms.scheduleSweep());
+ receipts = new InviteReceipts(context.store(), inviteBundles);
     }
 
     /**
@@ -92,9 +96,14 @@ public final class Bundles {
         }
     }
 
-    /** Returns whether a bundle brought the history with a pending invite of {@code userId}, and no member is connected. */
-    public boolean canAnswerInviteOffline(RoomId roomId, String userId) {
-        RoomReplica replica = replicator.findReplica(roomId);
+    /** Imports the history that bundles brought for the invite of {@code userId}. Completes with whether the join needs no link. */
+ public CompletableFuture<Boolean> prepareJoin(RoomId roomId, String userId) {
+ return invites.findInviteId(userId, roomId).map(_ -> stagedRooms.importRoom(roomId)).orElseGet(() -> CompletableFuture.completedFuture(null)).thenApply(_ -> canJoinOffline(roomId, userId));
+ }
+
+ /** Returns whether a bundle brought the history with a pending invite of {@code userId}, and no member is connected. */
+ private boolean canJoinOffline(RoomId roomId, String userId) {
+RoomReplica replica = replicator.findReplica(roomId);
         return replica != null
                 && !replica.isJoined()
                 && holdings.hasStoredHeads(roomId)

@@ -149,7 +149,12 @@ public final class JoinFetcher {
         return future;
     }
 
-    private boolean lacksInvite(RoomId roomId, String userId, EventId inviteId) {
+    /** Stops fetching for the waiting joins of {@code userId}, which then fail. */
+ public void cancelJoins(RoomId roomId, String userId) {
+ joinsByRoom.getOrDefault(roomId, new ArrayDeque<>()).forEach(join -> join.isCanceled |= join.userId.equals(userId));
+ }
+
+ private boolean lacksInvite(RoomId roomId, String userId, EventId inviteId) {
         Room room = context.rooms().findRoom(roomId);
         if (room == null || !isJoined(roomId) || room.findPosition(inviteId) >= 0) {
             return false;
@@ -236,6 +241,7 @@ public final class JoinFetcher {
         private boolean forbiddenByInviter;
         private boolean anyTransferBroke;
         private boolean hasPrefetched;
+ private boolean isCanceled;
 
         /** A source that has referred the join to itself, as one with a full disk does. */
         private @Nullable Peer fullSource;
@@ -302,7 +308,10 @@ public final class JoinFetcher {
             attemptNumber++;
             if (isJoined(roomId)) {
                 finishJoin(null);
-            } else if (!peers.isStorageAvailable()) {
+            } else if (isCanceled) {
+ duplicates = List.of();
+ finishJoin(new RemoteFailureException(RemoteFailureException.Reason.FORBIDDEN, userId + " left " + roomId + " while this join was waiting"));
+ } else if (!peers.isStorageAvailable()) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.DISK_FULL, "no disk space for the history of " + roomId));
             } else if (!candidates.isEmpty()) {
@@ -417,7 +426,9 @@ public final class JoinFetcher {
 
         private void awaitConnection(Peer peer, long startMillis) {
             long now = context.scheduler().getNow();
-            if (peer.isConnected() && !hasPrefetched && prefetcher.mayHelp(peer)) {
+            if (isCanceled) {
+ tryNextCandidate();
+ } else if (peer.isConnected() && !hasPrefetched && prefetcher.mayHelp(peer)) {
 
                 hasPrefetched = true;
                 prefetcher.prefetchHistory(roomId, userId, peer, () -> {
@@ -482,7 +493,9 @@ public final class JoinFetcher {
             long eventlessMillis = now - attempt.lastEventMillis;
             boolean stalled =
                     Math.min(eventlessMillis, now - subscription.getIdleSinceMillis()) >= STALL_TIMEOUT_MILLIS;
-            if (getRoomLength() > attempt.roomLength) {
+            if (isCanceled) {
+ subscription.endJoinFetch(null);
+ } else if (getRoomLength() > attempt.roomLength) {
                 progressMillis = now;
                 scheduleCheck(new Attempt(attempt.link, attempt.number, getRoomLength(), now));
             } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS

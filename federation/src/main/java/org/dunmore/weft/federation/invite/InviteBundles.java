@@ -1,5 +1,9 @@
 package org.dunmore.weft.federation.invite;
 
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.event.RoomId;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -54,17 +58,27 @@ public final class InviteBundles {
     /** Returns null if {@code report} says nothing new. */
     public @Nullable InviteStatus applyReport(String writerName, InviteReport report) {
         if (!invites.inbox.isNewer(writerName, report)) {
+ invites.inbox.markImported(writerName, report.invite());
             return null;
         }
         long formerDigest = invites.reports.getUsage(writerName).digest();
-        InviteStatus status = invites.inbox.applyReport(writerName, report);
+        InviteStatus status = invites.inbox.applyReport(writerName, report, true);
         return status == InviteStatus.INBOX_FULL
                         || invites.reports.getUsage(writerName).digest() != formerDigest
                 ? status
                 : null;
     }
 
-    public InviteStatus applyLegacyMessage(String writerName, Message message) {
+    /** Returns the rooms for which {@code writerName} has reported an invite that its user can still accept. */
+ public Set<RoomId> listInvitedRoomIds(String writerName) {
+ return streamPendingReports(writerName).filter(report -> invites.findInviteId(report.getUserId(), report.getRoomId()).isPresent()).map(StoredReport::getRoomId).collect(Collectors.toSet());
+ }
+
+ public boolean hasPendingReport(String writerName, RoomId roomId) {
+ return streamPendingReports(writerName).anyMatch(report -> report.getRoomId().equals(roomId));
+ }
+
+ public InviteStatus applyLegacyMessage(String writerName, Message message) {
         return invites.legacyInbox.applyMessage(writerName, message, true);
     }
 
@@ -93,4 +107,8 @@ public final class InviteBundles {
         }
         return status == null;
     }
+
+private Stream<StoredReport> streamPendingReports(String writerName) {
+ return invites.reports.listReportsOfSource(writerName, true, InviteRequest.MAX_ENTRIES).stream();
+ }
 }

@@ -49,6 +49,10 @@ final class InviteInbox {
 
     /** Replaces the report of the authenticated server {@code sourceName}. */
     InviteStatus applyReport(String sourceName, InviteReport report) {
+ return applyReport(sourceName, report, false);
+ }
+
+ InviteStatus applyReport(String sourceName, InviteReport report, boolean isImported) {
         StoredReport former = findReport(sourceName, report.invite());
         if (!StrippedState.isInvite(report.invite().strippedState().getLast())) {
             throw new MalformedDataException("the last stripped event of a report is not an invite");
@@ -56,7 +60,7 @@ final class InviteInbox {
         boolean isPending = report.currentId() != null;
         boolean keepsState = former != null && former.isPending() == isPending;
         StoredReport stored = new StoredReport(
-                sourceName, former != null && keepsState ? former.number() : table.getNextNumber(), report);
+                sourceName, former != null && keepsState ? former.number() : table.getNextNumber(), isImported || (former != null && former.isImported()), report);
         InviteStatus status = isPending ? checkQuota(stored, keepsState ? former : null) : InviteStatus.WITHDRAWN;
         if (status != InviteStatus.DROPPED && status != InviteStatus.INBOX_FULL) {
             table.putReport(isPending ? stored : stored.removeDescription());
@@ -72,7 +76,7 @@ final class InviteInbox {
         return former == null
                 || StoredReport.PRECEDENCE
                                 .thenComparingInt(stored -> stored.report().redactionCount())
-                                .compare(new StoredReport(sourceName, 0, report), former)
+                                .compare(new StoredReport(sourceName, 0, true, report), former)
                         > 0;
     }
 
@@ -88,7 +92,14 @@ final class InviteInbox {
                 .orElse(null);
     }
 
-    void deleteReport(StoredReport report) {
+    void markImported(String sourceName, Invite invite) {
+ StoredReport stored = findReport(sourceName, invite);
+ if (stored != null && !stored.isImported()) {
+ applyReport(sourceName, stored.report(), true);
+ }
+ }
+
+ void deleteReport(StoredReport report) {
         table.deleteReport(report);
         changeListener.accept(report.getInvite());
     }
@@ -139,7 +150,7 @@ final class InviteInbox {
         for (StoredReport oldest :
                 excessCount > 0 ? table.listReportsOfSource(sourceName, false, excessCount) : List.<StoredReport>of()) {
             if (isContradicted(oldest)) {
-                table.putReport(new StoredReport(sourceName, table.getNextNumber(), oldest.report()));
+                table.putReport(new StoredReport(sourceName, table.getNextNumber(), oldest.isImported(), oldest.report()));
             } else {
                 table.deleteReport(oldest);
             }

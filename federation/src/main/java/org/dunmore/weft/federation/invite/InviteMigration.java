@@ -112,7 +112,7 @@ final class InviteMigration {
     }
 
     private void putReport(String sourceName, InviteReport report) {
-        reports.putReport(new StoredReport(sourceName, reports.getNextNumber(), report));
+        reports.putReport(new StoredReport(sourceName, reports.getNextNumber(), false, report));
     }
 
     /** Visits the rows backward, so that the latest invite to a room, which was the listed one, stays listed. */

@@ -26,7 +26,7 @@ import org.dunmore.weft.federation.wire.Message.Invite;
 final class InviteSelector {
     enum State {
         PENDING,
-        /** Only other servers than the inviter's have reported the invite, and they could have invented its sender. */
+        /** Only other servers than the inviter's have reported the invite, on links, and they could have invented its sender. */
         UNCONFIRMED,
         /** This server follows the room, whose state lists the user's membership. */
         FOLLOWED,
@@ -100,7 +100,7 @@ final class InviteSelector {
         if (room != null && isFollowed(room) && isCoveredByCopy(room, latest)) {
             return State.FOLLOWED;
         }
-        return reports.stream().anyMatch(StoredReport::isFromInviter) ? State.PENDING : State.UNCONFIRMED;
+        return reports.stream().anyMatch(report -> report.isFromInviter() || report.isImported()) ? State.PENDING : State.UNCONFIRMED;
     }
 
     /** Selects the first to arrive, unless a report that knows its event ID names a successor. So no outsider can replace an invite. */
@@ -127,8 +127,7 @@ final class InviteSelector {
         StoredReport latest = Collections.max(reports, StoredReport.PRECEDENCE);
         Invite invite = reports.stream()
                 .filter(StoredReport::isFromInviter)
-                .findFirst()
-                .orElseThrow()
+                .findFirst().or(() -> reports.stream().filter(StoredReport::isImported).max(StoredReport.PRECEDENCE)).orElseThrow()
                 .getInvite();
         if (invite.strippedState().size() == 1) {
             Stream<EventBody> description = latest.getInvite().strippedState().stream()

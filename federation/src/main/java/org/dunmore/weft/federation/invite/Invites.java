@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.invite;
 
+import org.dunmore.weft.core.store.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,7 @@ public final class Invites {
         publisher = new DeclinePublisher(context, peers, gateway, declines);
 
         indexer.startIndexing();
+ context.store().addListener(Table.OWN_DECLINES, this::handleReturnedDecline);
         exchange.addTopic(PullSubject.INVITES, pulls);
         reports.listSourceNames().forEach(declineSender::sendDeclines);
         context.rooms().getRooms().forEach(room -> publisher.scheduleLeaves(room, 0));
@@ -134,7 +136,7 @@ public final class Invites {
         selector.findInvite(userId, roomId).ifPresent(selection -> {
             declines.addDecline(userId, roomId, selection.invite().eventId());
             declines.addDecline(userId, roomId, selection.currentId());
-            reports.listReports(userId, roomId).forEach(report -> inbox.removeObsoleteText(report.getInvite()));
+            handleDecline(userId, roomId);
         });
     }
 
@@ -186,7 +188,16 @@ public final class Invites {
         }
     }
 
-    private void handleReportsChanged(Invite invite) {
+    private void handleReturnedDecline(byte[] key) {
+ RoomId roomId = OwnDeclines.readRoomId(key);
+ declines.listUserIds(roomId).forEach(userId -> handleDecline(userId, roomId));
+ }
+
+ private void handleDecline(String userId, RoomId roomId) {
+ reports.listReports(userId, roomId).forEach(report -> inbox.removeObsoleteText(report.getInvite()));
+ }
+
+ private void handleReportsChanged(Invite invite) {
         List<StoredReport> inviteReports = reports.listReports(invite);
         inviteReports.forEach(declineSender::updateDelivery);
         pulls.resolveConflicts(inviteReports);

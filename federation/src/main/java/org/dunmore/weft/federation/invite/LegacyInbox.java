@@ -70,7 +70,7 @@ final class LegacyInbox {
                 .orElse(0);
         return inbox.applyReport(
                 sourceName,
-                new StoredReport(sourceName, 0, new InviteReport(withdrawal, version, null, 0))
+                new StoredReport(sourceName, 0, false, new InviteReport(withdrawal, version, null, 0))
                         .removeDescription()
                         .report());
     }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.invite;
 
+import org.dunmore.weft.core.codec.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Set;
@@ -19,7 +20,11 @@ final class OwnDeclines {
         this.store = store;
     }
 
-    void addDecline(String userId, RoomId roomId, EventId inviteId) {
+    static RoomId readRoomId(byte[] key) {
+ return RoomId.read(new ByteReader(key, 1, key.length));
+ }
+
+ void addDecline(String userId, RoomId roomId, EventId inviteId) {
         store.put(startKey(roomId).writeBytes(inviteId.toBytes()).toByteArray(), userId.getBytes(UTF_8));
     }
 

@@ -12,8 +12,13 @@ import org.dunmore.weft.federation.wire.Message.Invite;
 import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
-/** The last report of one server about one invite of a local user. {@code number} orders the reports by arrival. */
-record StoredReport(String sourceName, long number, InviteReport report) {
+/**
+ * The last report of one server about one invite of a local user.
+ *
+ * @param number orders the reports by arrival
+ * @param isImported whether the operator has imported a bundle in which that server reports the invite
+ */
+record StoredReport(String sourceName, long number, boolean isImported, InviteReport report) {
     /** Ascends to the report that decides. An end wins a tie. */
     static final Comparator<StoredReport> PRECEDENCE = Comparator.<StoredReport>comparingInt(
                     stored -> stored.report.version())
@@ -21,14 +26,14 @@ record StoredReport(String sourceName, long number, InviteReport report) {
 
     static StoredReport decode(byte[] value) {
         ByteReader in = new ByteReader(value);
-        return new StoredReport(in.readTrustedString(), in.readLong(), (InviteReport)
+        return new StoredReport(in.readTrustedString(), in.readLong(), in.readBoolean(), (InviteReport)
                 MessageCodec.decode(in.readBytes(in.getRemaining())));
     }
 
     byte[] encode() {
         return new ByteWriter()
                 .writeString(sourceName)
-                .writeLong(number)
+                .writeLong(number).writeBoolean(isImported)
                 .writeBytes(MessageCodec.encode(report))
                 .toByteArray();
     }
@@ -67,9 +72,7 @@ record StoredReport(String sourceName, long number, InviteReport report) {
 
     StoredReport withInvite(Invite invite) {
         return new StoredReport(
-                sourceName,
-                number,
-                new InviteReport(invite, report.version(), report.currentId(), report.redactionCount()));
+                sourceName, number, isImported, new InviteReport(invite, report.version(), report.currentId(), report.redactionCount()));
     }
 
     StoredReport removeDescription() {

@@ -26,6 +26,7 @@ public final class OfflinePackExport {
 
     private final int limit;
     private int cursor;
+ private boolean isForInvitee;
     private @Nullable List<Head> repeatedHeads;
 
     private OfflinePackExport(RoomReplica replica, EventSet held, List<Head> heads, @Nullable EventSet permitted) {
@@ -54,7 +55,9 @@ public final class OfflinePackExport {
                 || (admittingServers.contains(replica.getLocalRoom().getServerName())
                         && rights.hasInvitedUser(serverName))) {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
-            return new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
+            OfflinePackExport export = new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
+ export.isForInvitee = !admittingServers.contains(serverName);
+ return export;
         }
         LocalRoom local = replica.getLocalRoom();
         int[] removalPositions = IntStream.of(local.rights()
@@ -124,7 +127,12 @@ public final class OfflinePackExport {
         return repeatedHeads;
     }
 
-    public boolean hasWork() {
+    /** Returns whether the recipient gets the room only because one of its users is invited. */
+ public boolean isForInvitee() {
+ return isForInvitee;
+ }
+
+ public boolean hasWork() {
         return cursor < limit;
     }
 

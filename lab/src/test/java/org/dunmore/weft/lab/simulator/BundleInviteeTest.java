@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.store.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -112,15 +113,66 @@ class BundleInviteeTest {
         assertThat(canJoinOffline()).as("the invite after the merge").isTrue();
     }
 
-    private boolean canJoinOffline() {
-        return fixture.getServer(2)
-                .getNode()
-                .getBundles()
-                .canAnswerInviteOffline(fixture.roomId(), fixture.getUser(2).id());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyOfAnEndedInviteIsNeverImportedAndIsDeleted(boolean isDeclined) {
+        fixture.sendMessages(0, 10);
+        fixture.setMembership(0, 2, "invite");
+        carryBundle(0);
+        int rowCount = countStagedRows();
+        carryBundle(0);
+        assertThat(countStagedRows()).isPositive().isEqualTo(rowCount);
+
+        if (isDeclined) {
+            fixture.getUser(2).declineInvite(fixture.roomId());
+        } else {
+            fixture.setMembership(0, 2, "leave");
+        }
+        BundleTransport.exchangeBundles(fixture, 2, 0);
+        fixture.simulation().runFor(5000);
+
+        assertThat(fixture.getServer(2).findRoom(fixture.roomId())).isNull();
+        assertThat(countStagedRows()).isZero();
+        assertThat(fixture.isDeclined(1, fixture.getUser(2))).isEqualTo(isDeclined);
     }
 
-    private void carryBundle(int writerIndex) {
-        BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, writerIndex, 2, false));
+    @Test
+    void lateOrTruncatedBundleReplacesNoCompleteHistory() {
+        fixture.setMembership(0, 2, "invite");
+        List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, 0, 2, false);
+        EventId messageId = fixture.sendMessages(0, 10);
+        carryBundle(0);
+        fixture.simulation().awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 5, 15_000));
+        List<byte[]> truncatedBundle = BundleTransport.exportBundle(fixture, 0, 2, false).stream().takeWhile(chunk -> chunk.length < 10_000).toList();
+
+        BundleTransport.importBundle(fixture, 2, lateBundle);
+        assertThat(BundleTransport.importBundle(fixture, 2, truncatedBundle).incompleteRooms()).hasSize(1);
+        fixture.simulation().runFor(5000);
+        fixture.restartServer(2, _ -> {});
+        fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
+
+        assertThat(fixture.hasEvent(2, messageId)).isTrue();
+        assertThat(countStagedRows()).isZero();
+    }
+
+    private int countStagedRows() {
+        return fixture.getServer(2).getProcess().disk.listKeys(Table.BUNDLE_ROOMS.createKey(0), Table.BUNDLE_ROOMS.createKey(Integer.MAX_VALUE), Integer.MAX_VALUE).size();
+    }
+
+    /** Tries the join, and undoes it. */
+    private boolean canJoinOffline() {
+        fixture.simulation().runFor(5000);
+        SimulatedServer.Snapshot snapshot = fixture.getServer(2).takeSnapshot();
+        boolean isListed = !fixture.listInviteIds(2).isEmpty();
+        boolean hasJoined = fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()).handle((_, failure) -> failure == null));
+        assertThat(hasJoined).isEqualTo(isListed);
+        fixture.restartServer(2, server -> server.restoreDisk(snapshot));
+        return hasJoined;
+    }
+
+    private void carryBundle(int writerIndex) { BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, writerIndex, 2, false));
+ ServerProcess process = fixture.getServer(2).getProcess();
+ process.runTask(() -> process.runAfterSync(() -> {}));
     }
 
     private static Fixture createFixture() {

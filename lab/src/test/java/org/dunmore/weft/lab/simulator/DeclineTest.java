@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -69,7 +70,19 @@ class DeclineTest {
     }
 
     @Test
-    void declineKeepsAConcurrentInvite() {
+ void declineCancelsAJoinThatWaitsForALink() {
+ fixture.splitNetwork(2);
+ simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+ CompletableFuture<EventId> join = invitee.joinRoom(fixture.roomId());
+ simulation.runFor(1000);
+
+ invitee.declineInvite(fixture.roomId());
+ healNetwork();
+
+ assertThat(join).isCompletedExceptionally();
+ }
+
+ @Test void declineKeepsAConcurrentInvite() {
         fixture.splitNetwork(0);
         declineInvite();
         assertThat(fixture.isDeclined(1, invitee)).isTrue();

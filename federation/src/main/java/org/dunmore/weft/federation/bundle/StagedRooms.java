@@ -1,0 +1,204 @@
+package org.dunmore.weft.federation.bundle;
+
+import org.dunmore.weft.federation.runtime.Alarm;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashMap;
+import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.invite.InviteBundles;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.federation.reconcile.OfflinePackImport;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.event.RoomId;
+import java.util.Set;
+import org.dunmore.weft.core.store.Table;
+import static java.util.Objects.requireNonNull;
+/**
+ * The packs that bundles brought for invited users. They stay encrypted and outside the rooms until a user accepts, and are
+ * deleted when the invites end.
+ */
+final class StagedRooms {
+    /** The key ends with a room and a writer, and the value is a {@link StagedRoom}. */
+    private static final int ROOM_ROW = 0;
+
+    /** The key ends with the number of a {@link StagedRoom} and the index of the pack. */
+    private static final int PACK_ROW = 1;
+
+    private static final long SWEEP_DELAY_MILLIS = 1000;
+
+    /** {@code cipherHeader} is that of the {@link BundleCipher} of the packs. */
+    private record StagedRoom(int number, String writerName, byte[] cipherHeader, Message.Heads heads) {
+        static StagedRoom decode(byte[] value) {
+            ByteReader in = new ByteReader(value);
+            return new StagedRoom(in.readVarint(), in.readTrustedString(), in.readBytes(BundleCipher.HEADER_BYTES), (Message.Heads) MessageCodec.decode(in.readBytes(in.getRemaining())));
+        }
+
+        byte[] encode() {
+            return new ByteWriter().writeVarint(number).writeString(writerName).writeBytes(cipherHeader).writeBytes(MessageCodec.encode(heads)).toByteArray();
+        }
+
+        byte[] createKey() {
+            return startRoomKey(heads.roomId()).writeString(writerName).toByteArray();
+        }
+
+        long countEvents() {
+            return heads.heads().stream().collect(Collectors.toMap(Head::origin, Head::sequence, Math::max)).values().stream().mapToLong(Integer::longValue).sum();
+        }
+    }
+
+    private final NodeContext context;
+    private final Replicator replicator;
+    private final KnownHoldings holdings;
+    private final InviteBundles invites;
+    private final Alarm sweepAlarm;
+    private final Map<RoomId, CompletableFuture<Void>> runningImports = new HashMap<>();
+    private int lastNumber;
+
+    StagedRooms(NodeContext context, Replicator replicator, KnownHoldings holdings, InviteBundles invites) {
+        this.context = context;
+        this.replicator = replicator;
+        this.holdings = holdings;
+        this.invites = invites;
+        sweepAlarm = new Alarm(context.scheduler(), this::deleteUnneededRooms);
+        // The packs between those of the stored rooms are from interrupted imports.
+        for (int number : listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream().mapToInt(StagedRoom::number).sorted().toArray()) {
+            deletePacks(lastNumber + 1, number);
+            lastNumber = number;
+        }
+        deletePacks(lastNumber + 1, Integer.MAX_VALUE);
+        scheduleSweep();
+    }
+
+    void scheduleSweep() {
+        if (lastNumber > 0) {
+            sweepAlarm.wakeAfter(SWEEP_DELAY_MILLIS);
+        }
+    }
+
+    PackWriter startRoom(String writerName, Message.Heads heads) {
+        return new PackWriter(writerName, heads);
+    }
+
+    /** Imports and deletes the packs of {@code roomId} from all writers, in slices. It never fails. */
+    CompletableFuture<Void> importRoom(RoomId roomId) {
+        CompletableFuture<Void> future = runningImports.get(roomId);
+        if (future == null) {
+            future = new CompletableFuture<>();
+            runningImports.put(roomId, future);
+            importNextWriter(roomId);
+        }
+        return future;
+    }
+
+    private void importNextWriter(RoomId roomId) {
+        List<StagedRoom> rooms = listRooms(startRoomKey(roomId).toByteArray());
+        if (rooms.isEmpty()) {
+            requireNonNull(runningImports.remove(roomId)).complete(null);
+        } else {
+            context.scheduler().scheduleAction(0, new PackReader(rooms.getFirst())::runSlice);
+        }
+    }
+
+    private void deleteUnneededRooms() {
+        Map<String, Set<RoomId>> roomIdsByWriter = new HashMap<>();
+        listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
+                .filter(room -> !roomIdsByWriter.computeIfAbsent(room.writerName, invites::listInvitedRoomIds).contains(room.heads.roomId()))
+                .forEach(this::deleteRoom);
+    }
+
+    private void deleteRoom(StagedRoom room) {
+        if (Arrays.equals(context.store().get(room.createKey()), room.encode())) {
+            context.store().delete(room.createKey());
+        }
+        deletePacks(room.number, room.number + 1);
+    }
+
+    private void deletePacks(int startNumber, int endNumber) {
+        context.store().listKeys(Table.BUNDLE_ROOMS.createKey(PACK_ROW, startNumber), Table.BUNDLE_ROOMS.createKey(PACK_ROW, endNumber), Integer.MAX_VALUE).forEach(context.store()::delete);
+    }
+
+    private List<StagedRoom> listRooms(byte[] prefix) {
+        List<StagedRoom> rooms = new ArrayList<>();
+        context.store().scanPrefix(prefix, (_, value) -> rooms.add(StagedRoom.decode(value)));
+        return rooms;
+    }
+
+    private static ByteWriter startRoomKey(RoomId roomId) {
+        return Table.BUNDLE_ROOMS.startKey().writeInt(ROOM_ROW).writeBytes(roomId.createEventId().toBytes());
+    }
+
+    /** Stores the packs of one room of a bundle. */
+    final class PackWriter {
+        private final BundleCipher cipher = BundleCipher.createForWriting(context.identity().certificate().key());
+        private final StagedRoom room;
+        private int packCount;
+
+        private PackWriter(String writerName, Message.Heads heads) {
+            room = new StagedRoom(++lastNumber, writerName, cipher.getHeader(), heads);
+        }
+
+        void addPack(byte[] pack) {
+            context.store().put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++), cipher.encryptRecord(pack));
+        }
+
+        /** Replaces the packs of the writer's earlier bundle, unless this one is truncated or older. */
+        void finishRoom(boolean isComplete) {
+            byte[] value = context.store().get(room.createKey());
+            StagedRoom former = value == null ? null : StagedRoom.decode(value);
+            if (!isComplete || (former != null && former.countEvents() > room.countEvents())) {
+                deleteRoom(room);
+                return;
+            }
+            if (former != null) {
+                deleteRoom(former);
+            }
+            context.store().put(room.createKey(), room.encode());
+            scheduleSweep();
+        }
+    }
+
+    private final class PackReader {
+        private final StagedRoom room;
+        private final BundleCipher cipher;
+        private @Nullable OfflinePackImport pack;
+        private int packCount;
+
+        PackReader(StagedRoom room) {
+            this.room = room;
+            cipher = BundleCipher.createForReading(context.identity().signingKey(), room.cipherHeader);
+        }
+
+        void runSlice() {
+            if (pack == null || !pack.runSlice()) {
+                pack = pack != null && pack.getFailure() != null ? null : readPack();
+            }
+            if (pack != null) {
+                context.scheduler().scheduleAction(context.scheduler().getNow() + 1, this::runSlice);
+                return;
+            }
+            Room imported = context.rooms().findRoom(room.heads.roomId());
+            if (imported != null) {
+                holdings.storeHeads(imported, room.writerName, room.heads.heads());
+            }
+            deleteRoom(room);
+            importNextWriter(room.heads.roomId());
+        }
+
+        /** Returns null after the last pack, and if this server's key has been replaced. */
+        private @Nullable OfflinePackImport readPack() {
+            byte[] ciphertext = context.store().get(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++));
+            byte[] bytes = ciphertext == null ? null : cipher.decryptRecord(ciphertext);
+            return bytes == null ? null : new OfflinePackImport(replicator.openReplica(room.heads.roomId()), room.writerName, bytes);
+        }
+    }
+}
