@@ -192,7 +192,7 @@ public final class Node implements Protocol, RoomGateway {
     /** Starts to index, serve and fetch attachments. Call it once, before the first poll. */
     public MediaService startMedia(
             MediaFiles files, Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
-        media = new MediaService(context, peers, replicator, files, views, packetRoundTrips);
+        media = new MediaService(context, peers, replicator, files, views, invites::listInvites, packetRoundTrips);
         return media;
     }
 
@@ -328,11 +328,14 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        return bundles.prepareJoin(roomId, userId).thenCompose(isPrepared -> isPrepared ? CompletableFuture.completedFuture(null) : fetchHistory(roomId, userId, candidateServers));
- }
+        return bundles.prepareJoin(roomId, userId)
+                .thenCompose(isPrepared -> isPrepared
+                        ? CompletableFuture.completedFuture(null)
+                        : fetchHistory(roomId, userId, candidateServers));
+    }
 
- private CompletableFuture<Void> fetchHistory(RoomId roomId, String userId, List<String> candidateServers) {
-return joinFetcher
+    private CompletableFuture<Void> fetchHistory(RoomId roomId, String userId, List<String> candidateServers) {
+        return joinFetcher
                 .prepareJoin(roomId, userId, invites.listSourceNames(userId, roomId), candidateServers)
                 .thenCompose(_ -> invites.findInviteId(userId, roomId)
                         .map(inviteId -> joinFetcher.awaitInvite(roomId, userId, inviteId))
@@ -342,7 +345,7 @@ return joinFetcher
     @Override
     public void declineInvite(String userId, RoomId roomId) {
         invites.declineInvite(userId, roomId);
- joinFetcher.cancelJoins(roomId, userId);
+        joinFetcher.cancelJoins(roomId, userId);
     }
 
     @Override

@@ -123,9 +123,9 @@ public final class BundleExport {
             Map.Entry<RoomId, OfflinePackExport> next = rooms.pollFirstEntry();
             currentRoom = next.getValue();
             if (currentRoom.isForInvitee()) {
- records.add(new BundleRecord(BundleRecord.INVITED_ROOM, new byte[0]));
- }
- if (currentRoom.getRepeatedHeads() != null) {
+                records.add(new BundleRecord(BundleRecord.INVITED_ROOM, new byte[0]));
+            }
+            if (currentRoom.getRepeatedHeads() != null) {
                 records.add(new BundleRecord(
                         BundleRecord.REMOVAL,
                         MessageCodec.encode(new Message.Heads(next.getKey(), currentRoom.getRepeatedHeads()))));

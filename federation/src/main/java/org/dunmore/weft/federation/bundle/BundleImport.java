@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.bundle;
 
-import org.dunmore.weft.federation.wire.Message.Heads;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -66,9 +65,9 @@ public final class BundleImport {
     private final Set<RoomId> unreadRoomIds = new LinkedHashSet<>();
     private final List<IncompleteRoom> incompleteRooms = new ArrayList<>();
     private final Map<RoomVersion, Boolean> powerEventCoverage = new HashMap<>();
-    
-/** The listed rooms, without those that are only staged. */
- private final Set<RoomId> listedRoomIds = new LinkedHashSet<>();
+
+    /** The listed rooms, without those that are only staged. */
+    private final Set<RoomId> listedRoomIds = new LinkedHashSet<>();
 
     private @Nullable String writerName;
 
@@ -81,10 +80,10 @@ public final class BundleImport {
     private Message.@Nullable Heads repeatedHeads;
 
     /** Whether the writer has marked the next room as one for an invitee. */
- private boolean precedesInvitedRoom;
+    private boolean precedesInvitedRoom;
 
- private StagedRooms.@Nullable PackWriter stagedRoom;
- private @Nullable OfflinePackImport currentPack;
+    private StagedRooms.@Nullable PackWriter stagedRoom;
+    private @Nullable OfflinePackImport currentPack;
     private @Nullable String packFailure;
     private @Nullable String failure;
     private boolean ended;
@@ -196,7 +195,7 @@ public final class BundleImport {
                 repeatedHeads = heads;
             }
             case BundleRecord.INVITED_ROOM -> precedesInvitedRoom = true;
- case BundleRecord.END -> ended = true;
+            case BundleRecord.END -> ended = true;
             default -> {
                 // A record of a later version is skipped.
             }
@@ -283,11 +282,11 @@ public final class BundleImport {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
- if (isForInvitee(writer, heads.roomId())) {
- stagedRoom = bundles.stagedRooms.startRoom(writer, heads);
- listedRoomIds.remove(heads.roomId());
- }
- precedesInvitedRoom = false;
+                if (isForInvitee(writer, heads.roomId())) {
+                    stagedRoom = bundles.stagedRooms.startRoom(writer, heads);
+                    listedRoomIds.remove(heads.roomId());
+                }
+                precedesInvitedRoom = false;
             }
             default -> {}
         }
@@ -300,15 +299,19 @@ public final class BundleImport {
     }
 
     /** An earlier release marks no room. After a data loss, its room may also be one that this server has joined. */
- private boolean isForInvitee(String writer, RoomId roomId) {
- Room room = bundles.context.rooms().findRoom(roomId);
- if (room != null && room.getServers().getAdmittingServers().contains(bundles.context.getServerName())) {
- return false;
- }
- return hasInviteRequest ? precedesInvitedRoom : repeatedHeads == null && !bundles.recovery.mayLackEvents(roomId) && bundles.inviteBundles.hasPendingReport(writer, roomId);
- }
+    private boolean isForInvitee(String writer, RoomId roomId) {
+        Room room = bundles.context.rooms().findRoom(roomId);
+        if (room != null && room.getServers().getAdmittingServers().contains(bundles.context.getServerName())) {
+            return false;
+        }
+        return hasInviteRequest
+                ? precedesInvitedRoom
+                : repeatedHeads == null
+                        && !bundles.recovery.mayLackEvents(roomId)
+                        && bundles.inviteBundles.hasPendingReport(writer, roomId);
+    }
 
- private void countInvite(@Nullable InviteStatus status) {
+    private void countInvite(@Nullable InviteStatus status) {
         if (status == InviteStatus.INBOX_FULL) {
             refusedInviteCount++;
         } else if (status != null) {
@@ -321,8 +324,9 @@ public final class BundleImport {
             throw new MalformedDataException("the bundle has a pack before the heads of its room");
         }
         if (stagedRoom != null) {
- stagedRoom.addPack(bytes);
- } else if (packFailure == null) { packEventCount = PackCodec.readEventCount(bytes);
+            stagedRoom.addPack(bytes);
+        } else if (packFailure == null) {
+            packEventCount = PackCodec.readEventCount(bytes);
             currentPack = new OfflinePackImport(bundles.replicator.openReplica(currentRoom.roomId()), writer, bytes);
         }
     }
@@ -346,15 +350,15 @@ public final class BundleImport {
             return;
         }
         if (stagedRoom != null) {
- stagedRoom.finishRoom(failure == null);
- if (failure != null) {
- incompleteRooms.add(new IncompleteRoom(heads.roomId().toString(), "not read to its end"));
- }
- stagedRoom = null;
- currentRoom = null;
- return;
- }
- Room room = bundles.context.rooms().findRoom(heads.roomId());
+            stagedRoom.finishRoom(failure == null);
+            if (failure != null) {
+                incompleteRooms.add(new IncompleteRoom(heads.roomId().toString(), "not read to its end"));
+            }
+            stagedRoom = null;
+            currentRoom = null;
+            return;
+        }
+        Room room = bundles.context.rooms().findRoom(heads.roomId());
         bundles.recovery.detectReturnedEvents(getWriter(), heads.roomId());
         if (room != null) {
             List<Head> heldHeads = Stream.concat(

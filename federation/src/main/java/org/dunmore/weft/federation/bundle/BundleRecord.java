@@ -16,7 +16,7 @@ record BundleRecord(int type, byte[] payload) {
     static final int RECOVERY_REQUEST = 7;
     static final int RECOVERY_RESPONSE = 8;
     static final int REMOVAL = 9;
- static final int INVITED_ROOM = 10;
+    static final int INVITED_ROOM = 10;
 
     static BundleRecord createWriterRecord(ServerIdentity writer, BundleCipher cipher) {
         ByteWriter payload =

@@ -25,7 +25,7 @@ public final class Bundles {
     final Directory directory;
     final Replicator replicator;
     final KnownHoldings holdings;
- final StagedRooms stagedRooms;
+    final StagedRooms stagedRooms;
     final InviteReceipts receipts;
     final InviteBundles inviteBundles;
     final Pulls pulls;
@@ -55,8 +55,8 @@ public final class Bundles {
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
         stagedRooms = new StagedRooms(context, replicator, holdings, inviteBundles);
- invites.addListener(_ -> stagedRooms.scheduleSweep());
- receipts = new InviteReceipts(context.store(), inviteBundles);
+        invites.addListener(_ -> stagedRooms.scheduleSweep());
+        receipts = new InviteReceipts(context.store(), inviteBundles);
     }
 
     /**
@@ -97,13 +97,16 @@ public final class Bundles {
     }
 
     /** Imports the history that bundles brought for the invite of {@code userId}. Completes with whether the join needs no link. */
- public CompletableFuture<Boolean> prepareJoin(RoomId roomId, String userId) {
- return invites.findInviteId(userId, roomId).map(_ -> stagedRooms.importRoom(roomId)).orElseGet(() -> CompletableFuture.completedFuture(null)).thenApply(_ -> canJoinOffline(roomId, userId));
- }
+    public CompletableFuture<Boolean> prepareJoin(RoomId roomId, String userId) {
+        return invites.findInviteId(userId, roomId)
+                .map(_ -> stagedRooms.importRoom(roomId))
+                .orElseGet(() -> CompletableFuture.completedFuture(null))
+                .thenApply(_ -> canJoinOffline(roomId, userId));
+    }
 
- /** Returns whether a bundle brought the history with a pending invite of {@code userId}, and no member is connected. */
- private boolean canJoinOffline(RoomId roomId, String userId) {
-RoomReplica replica = replicator.findReplica(roomId);
+    /** Returns whether a bundle brought the history with a pending invite of {@code userId}, and no member is connected. */
+    private boolean canJoinOffline(RoomId roomId, String userId) {
+        RoomReplica replica = replicator.findReplica(roomId);
         return replica != null
                 && !replica.isJoined()
                 && holdings.hasStoredHeads(roomId)

@@ -1,28 +1,30 @@
 package org.dunmore.weft.federation.bundle;
 
-import org.dunmore.weft.federation.runtime.Alarm;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteWriter;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
-import org.dunmore.weft.federation.wire.Head;
-import org.dunmore.weft.federation.invite.InviteBundles;
 import java.util.List;
 import java.util.Map;
-import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.MessageCodec;
-import org.dunmore.weft.federation.runtime.NodeContext;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.event.RoomId;
-import java.util.Set;
-import org.dunmore.weft.core.store.Table;
-import static java.util.Objects.requireNonNull;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Head;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The packs that bundles brought for invited users. They stay encrypted and outside the rooms until a user accepts, and are
  * deleted when the invites end.
@@ -40,11 +42,18 @@ final class StagedRooms {
     private record StagedRoom(int number, String writerName, byte[] cipherHeader, Message.Heads heads) {
         static StagedRoom decode(byte[] value) {
             ByteReader in = new ByteReader(value);
-            return new StagedRoom(in.readVarint(), in.readTrustedString(), in.readBytes(BundleCipher.HEADER_BYTES), (Message.Heads) MessageCodec.decode(in.readBytes(in.getRemaining())));
+            return new StagedRoom(
+                    in.readVarint(), in.readTrustedString(), in.readBytes(BundleCipher.HEADER_BYTES), (Message.Heads)
+                            MessageCodec.decode(in.readBytes(in.getRemaining())));
         }
 
         byte[] encode() {
-            return new ByteWriter().writeVarint(number).writeString(writerName).writeBytes(cipherHeader).writeBytes(MessageCodec.encode(heads)).toByteArray();
+            return new ByteWriter()
+                    .writeVarint(number)
+                    .writeString(writerName)
+                    .writeBytes(cipherHeader)
+                    .writeBytes(MessageCodec.encode(heads))
+                    .toByteArray();
         }
 
         byte[] createKey() {
@@ -52,7 +61,12 @@ final class StagedRooms {
         }
 
         long countEvents() {
-            return heads.heads().stream().collect(Collectors.toMap(Head::origin, Head::sequence, Math::max)).values().stream().mapToLong(Integer::longValue).sum();
+            return heads.heads().stream()
+                    .collect(Collectors.toMap(Head::origin, Head::sequence, Math::max))
+                    .values()
+                    .stream()
+                    .mapToLong(Integer::longValue)
+                    .sum();
         }
     }
 
@@ -71,7 +85,10 @@ final class StagedRooms {
         this.invites = invites;
         sweepAlarm = new Alarm(context.scheduler(), this::deleteUnneededRooms);
         // The packs between those of the stored rooms are from interrupted imports.
-        for (int number : listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream().mapToInt(StagedRoom::number).sorted().toArray()) {
+        for (int number : listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
+                .mapToInt(StagedRoom::number)
+                .sorted()
+                .toArray()) {
             deletePacks(lastNumber + 1, number);
             lastNumber = number;
         }
@@ -112,7 +129,9 @@ final class StagedRooms {
     private void deleteUnneededRooms() {
         Map<String, Set<RoomId>> roomIdsByWriter = new HashMap<>();
         listRooms(Table.BUNDLE_ROOMS.createKey(ROOM_ROW)).stream()
-                .filter(room -> !roomIdsByWriter.computeIfAbsent(room.writerName, invites::listInvitedRoomIds).contains(room.heads.roomId()))
+                .filter(room -> !roomIdsByWriter
+                        .computeIfAbsent(room.writerName, invites::listInvitedRoomIds)
+                        .contains(room.heads.roomId()))
                 .forEach(this::deleteRoom);
     }
 
@@ -124,7 +143,12 @@ final class StagedRooms {
     }
 
     private void deletePacks(int startNumber, int endNumber) {
-        context.store().listKeys(Table.BUNDLE_ROOMS.createKey(PACK_ROW, startNumber), Table.BUNDLE_ROOMS.createKey(PACK_ROW, endNumber), Integer.MAX_VALUE).forEach(context.store()::delete);
+        context.store()
+                .listKeys(
+                        Table.BUNDLE_ROOMS.createKey(PACK_ROW, startNumber),
+                        Table.BUNDLE_ROOMS.createKey(PACK_ROW, endNumber),
+                        Integer.MAX_VALUE)
+                .forEach(context.store()::delete);
     }
 
     private List<StagedRoom> listRooms(byte[] prefix) {
@@ -134,12 +158,16 @@ final class StagedRooms {
     }
 
     private static ByteWriter startRoomKey(RoomId roomId) {
-        return Table.BUNDLE_ROOMS.startKey().writeInt(ROOM_ROW).writeBytes(roomId.createEventId().toBytes());
+        return Table.BUNDLE_ROOMS
+                .startKey()
+                .writeInt(ROOM_ROW)
+                .writeBytes(roomId.createEventId().toBytes());
     }
 
     /** Stores the packs of one room of a bundle. */
     final class PackWriter {
-        private final BundleCipher cipher = BundleCipher.createForWriting(context.identity().certificate().key());
+        private final BundleCipher cipher =
+                BundleCipher.createForWriting(context.identity().certificate().key());
         private final StagedRoom room;
         private int packCount;
 
@@ -148,7 +176,8 @@ final class StagedRooms {
         }
 
         void addPack(byte[] pack) {
-            context.store().put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++), cipher.encryptRecord(pack));
+            context.store()
+                    .put(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++), cipher.encryptRecord(pack));
         }
 
         /** Replaces the packs of the writer's earlier bundle, unless this one is truncated or older. */
@@ -198,7 +227,9 @@ final class StagedRooms {
         private @Nullable OfflinePackImport readPack() {
             byte[] ciphertext = context.store().get(Table.BUNDLE_ROOMS.createKey(PACK_ROW, room.number, packCount++));
             byte[] bytes = ciphertext == null ? null : cipher.decryptRecord(ciphertext);
-            return bytes == null ? null : new OfflinePackImport(replicator.openReplica(room.heads.roomId()), room.writerName, bytes);
+            return bytes == null
+                    ? null
+                    : new OfflinePackImport(replicator.openReplica(room.heads.roomId()), room.writerName, bytes);
         }
     }
 }

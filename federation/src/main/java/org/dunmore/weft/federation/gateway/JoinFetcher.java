@@ -150,11 +150,13 @@ public final class JoinFetcher {
     }
 
     /** Stops fetching for the waiting joins of {@code userId}, which then fail. */
- public void cancelJoins(RoomId roomId, String userId) {
- joinsByRoom.getOrDefault(roomId, new ArrayDeque<>()).forEach(join -> join.isCanceled |= join.userId.equals(userId));
- }
+    public void cancelJoins(RoomId roomId, String userId) {
+        joinsByRoom
+                .getOrDefault(roomId, new ArrayDeque<>())
+                .forEach(join -> join.isCanceled |= join.userId.equals(userId));
+    }
 
- private boolean lacksInvite(RoomId roomId, String userId, EventId inviteId) {
+    private boolean lacksInvite(RoomId roomId, String userId, EventId inviteId) {
         Room room = context.rooms().findRoom(roomId);
         if (room == null || !isJoined(roomId) || room.findPosition(inviteId) >= 0) {
             return false;
@@ -241,7 +243,7 @@ public final class JoinFetcher {
         private boolean forbiddenByInviter;
         private boolean anyTransferBroke;
         private boolean hasPrefetched;
- private boolean isCanceled;
+        private boolean isCanceled;
 
         /** A source that has referred the join to itself, as one with a full disk does. */
         private @Nullable Peer fullSource;
@@ -309,9 +311,11 @@ public final class JoinFetcher {
             if (isJoined(roomId)) {
                 finishJoin(null);
             } else if (isCanceled) {
- duplicates = List.of();
- finishJoin(new RemoteFailureException(RemoteFailureException.Reason.FORBIDDEN, userId + " left " + roomId + " while this join was waiting"));
- } else if (!peers.isStorageAvailable()) {
+                duplicates = List.of();
+                finishJoin(new RemoteFailureException(
+                        RemoteFailureException.Reason.FORBIDDEN,
+                        userId + " left " + roomId + " while this join was waiting"));
+            } else if (!peers.isStorageAvailable()) {
                 finishJoin(new RemoteFailureException(
                         RemoteFailureException.Reason.DISK_FULL, "no disk space for the history of " + roomId));
             } else if (!candidates.isEmpty()) {
@@ -427,8 +431,8 @@ public final class JoinFetcher {
         private void awaitConnection(Peer peer, long startMillis) {
             long now = context.scheduler().getNow();
             if (isCanceled) {
- tryNextCandidate();
- } else if (peer.isConnected() && !hasPrefetched && prefetcher.mayHelp(peer)) {
+                tryNextCandidate();
+            } else if (peer.isConnected() && !hasPrefetched && prefetcher.mayHelp(peer)) {
 
                 hasPrefetched = true;
                 prefetcher.prefetchHistory(roomId, userId, peer, () -> {
@@ -494,8 +498,8 @@ public final class JoinFetcher {
             boolean stalled =
                     Math.min(eventlessMillis, now - subscription.getIdleSinceMillis()) >= STALL_TIMEOUT_MILLIS;
             if (isCanceled) {
- subscription.endJoinFetch(null);
- } else if (getRoomLength() > attempt.roomLength) {
+                subscription.endJoinFetch(null);
+            } else if (getRoomLength() > attempt.roomLength) {
                 progressMillis = now;
                 scheduleCheck(new Attempt(attempt.link, attempt.number, getRoomLength(), now));
             } else if (eventlessMillis >= INITIAL_EVENT_TIMEOUT_MILLIS

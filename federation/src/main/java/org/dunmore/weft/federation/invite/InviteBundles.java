@@ -1,13 +1,13 @@
 package org.dunmore.weft.federation.invite;
 
-import java.util.stream.Collectors;
-import org.dunmore.weft.core.event.RoomId;
-import java.util.Set;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.invite.OutboundInvite.Progress;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Invite;
@@ -58,7 +58,7 @@ public final class InviteBundles {
     /** Returns null if {@code report} says nothing new. */
     public @Nullable InviteStatus applyReport(String writerName, InviteReport report) {
         if (!invites.inbox.isNewer(writerName, report)) {
- invites.inbox.markImported(writerName, report.invite());
+            invites.inbox.markImported(writerName, report.invite());
             return null;
         }
         long formerDigest = invites.reports.getUsage(writerName).digest();
@@ -70,15 +70,20 @@ public final class InviteBundles {
     }
 
     /** Returns the rooms for which {@code writerName} has reported an invite that its user can still accept. */
- public Set<RoomId> listInvitedRoomIds(String writerName) {
- return streamPendingReports(writerName).filter(report -> invites.findInviteId(report.getUserId(), report.getRoomId()).isPresent()).map(StoredReport::getRoomId).collect(Collectors.toSet());
- }
+    public Set<RoomId> listInvitedRoomIds(String writerName) {
+        return streamPendingReports(writerName)
+                .filter(report -> invites.findInviteId(report.getUserId(), report.getRoomId())
+                        .isPresent())
+                .map(StoredReport::getRoomId)
+                .collect(Collectors.toSet());
+    }
 
- public boolean hasPendingReport(String writerName, RoomId roomId) {
- return streamPendingReports(writerName).anyMatch(report -> report.getRoomId().equals(roomId));
- }
+    public boolean hasPendingReport(String writerName, RoomId roomId) {
+        return streamPendingReports(writerName)
+                .anyMatch(report -> report.getRoomId().equals(roomId));
+    }
 
- public InviteStatus applyLegacyMessage(String writerName, Message message) {
+    public InviteStatus applyLegacyMessage(String writerName, Message message) {
         return invites.legacyInbox.applyMessage(writerName, message, true);
     }
 
@@ -108,7 +113,7 @@ public final class InviteBundles {
         return status == null;
     }
 
-private Stream<StoredReport> streamPendingReports(String writerName) {
- return invites.reports.listReportsOfSource(writerName, true, InviteRequest.MAX_ENTRIES).stream();
- }
+    private Stream<StoredReport> streamPendingReports(String writerName) {
+        return invites.reports.listReportsOfSource(writerName, true, InviteRequest.MAX_ENTRIES).stream();
+    }
 }

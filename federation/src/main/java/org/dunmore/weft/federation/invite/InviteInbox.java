@@ -49,10 +49,10 @@ final class InviteInbox {
 
     /** Replaces the report of the authenticated server {@code sourceName}. */
     InviteStatus applyReport(String sourceName, InviteReport report) {
- return applyReport(sourceName, report, false);
- }
+        return applyReport(sourceName, report, false);
+    }
 
- InviteStatus applyReport(String sourceName, InviteReport report, boolean isImported) {
+    InviteStatus applyReport(String sourceName, InviteReport report, boolean isImported) {
         StoredReport former = findReport(sourceName, report.invite());
         if (!StrippedState.isInvite(report.invite().strippedState().getLast())) {
             throw new MalformedDataException("the last stripped event of a report is not an invite");
@@ -60,7 +60,10 @@ final class InviteInbox {
         boolean isPending = report.currentId() != null;
         boolean keepsState = former != null && former.isPending() == isPending;
         StoredReport stored = new StoredReport(
-                sourceName, former != null && keepsState ? former.number() : table.getNextNumber(), isImported || (former != null && former.isImported()), report);
+                sourceName,
+                former != null && keepsState ? former.number() : table.getNextNumber(),
+                isImported || (former != null && former.isImported()),
+                report);
         InviteStatus status = isPending ? checkQuota(stored, keepsState ? former : null) : InviteStatus.WITHDRAWN;
         if (status != InviteStatus.DROPPED && status != InviteStatus.INBOX_FULL) {
             table.putReport(isPending ? stored : stored.removeDescription());
@@ -93,13 +96,13 @@ final class InviteInbox {
     }
 
     void markImported(String sourceName, Invite invite) {
- StoredReport stored = findReport(sourceName, invite);
- if (stored != null && !stored.isImported()) {
- applyReport(sourceName, stored.report(), true);
- }
- }
+        StoredReport stored = findReport(sourceName, invite);
+        if (stored != null && !stored.isImported()) {
+            applyReport(sourceName, stored.report(), true);
+        }
+    }
 
- void deleteReport(StoredReport report) {
+    void deleteReport(StoredReport report) {
         table.deleteReport(report);
         changeListener.accept(report.getInvite());
     }
@@ -150,7 +153,8 @@ final class InviteInbox {
         for (StoredReport oldest :
                 excessCount > 0 ? table.listReportsOfSource(sourceName, false, excessCount) : List.<StoredReport>of()) {
             if (isContradicted(oldest)) {
-                table.putReport(new StoredReport(sourceName, table.getNextNumber(), oldest.isImported(), oldest.report()));
+                table.putReport(
+                        new StoredReport(sourceName, table.getNextNumber(), oldest.isImported(), oldest.report()));
             } else {
                 table.deleteReport(oldest);
             }

@@ -100,7 +100,9 @@ final class InviteSelector {
         if (room != null && isFollowed(room) && isCoveredByCopy(room, latest)) {
             return State.FOLLOWED;
         }
-        return reports.stream().anyMatch(report -> report.isFromInviter() || report.isImported()) ? State.PENDING : State.UNCONFIRMED;
+        return reports.stream().anyMatch(report -> report.isFromInviter() || report.isImported())
+                ? State.PENDING
+                : State.UNCONFIRMED;
     }
 
     /** Selects the first to arrive, unless a report that knows its event ID names a successor. So no outsider can replace an invite. */
@@ -127,7 +129,9 @@ final class InviteSelector {
         StoredReport latest = Collections.max(reports, StoredReport.PRECEDENCE);
         Invite invite = reports.stream()
                 .filter(StoredReport::isFromInviter)
-                .findFirst().or(() -> reports.stream().filter(StoredReport::isImported).max(StoredReport.PRECEDENCE)).orElseThrow()
+                .findFirst()
+                .or(() -> reports.stream().filter(StoredReport::isImported).max(StoredReport.PRECEDENCE))
+                .orElseThrow()
                 .getInvite();
         if (invite.strippedState().size() == 1) {
             Stream<EventBody> description = latest.getInvite().strippedState().stream()

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.invite;
 
-import org.dunmore.weft.core.store.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
@@ -81,7 +81,7 @@ public final class Invites {
         publisher = new DeclinePublisher(context, peers, gateway, declines);
 
         indexer.startIndexing();
- context.store().addListener(Table.OWN_DECLINES, this::handleReturnedDecline);
+        context.store().addListener(Table.OWN_DECLINES, this::handleReturnedDecline);
         exchange.addTopic(PullSubject.INVITES, pulls);
         reports.listSourceNames().forEach(declineSender::sendDeclines);
         context.rooms().getRooms().forEach(room -> publisher.scheduleLeaves(room, 0));
@@ -189,15 +189,15 @@ public final class Invites {
     }
 
     private void handleReturnedDecline(byte[] key) {
- RoomId roomId = OwnDeclines.readRoomId(key);
- declines.listUserIds(roomId).forEach(userId -> handleDecline(userId, roomId));
- }
+        RoomId roomId = OwnDeclines.readRoomId(key);
+        declines.listUserIds(roomId).forEach(userId -> handleDecline(userId, roomId));
+    }
 
- private void handleDecline(String userId, RoomId roomId) {
- reports.listReports(userId, roomId).forEach(report -> inbox.removeObsoleteText(report.getInvite()));
- }
+    private void handleDecline(String userId, RoomId roomId) {
+        reports.listReports(userId, roomId).forEach(report -> inbox.removeObsoleteText(report.getInvite()));
+    }
 
- private void handleReportsChanged(Invite invite) {
+    private void handleReportsChanged(Invite invite) {
         List<StoredReport> inviteReports = reports.listReports(invite);
         inviteReports.forEach(declineSender::updateDelivery);
         pulls.resolveConflicts(inviteReports);

@@ -1,10 +1,10 @@
 package org.dunmore.weft.federation.invite;
 
-import org.dunmore.weft.core.codec.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Set;
 import java.util.TreeSet;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -21,10 +21,10 @@ final class OwnDeclines {
     }
 
     static RoomId readRoomId(byte[] key) {
- return RoomId.read(new ByteReader(key, 1, key.length));
- }
+        return RoomId.read(new ByteReader(key, 1, key.length));
+    }
 
- void addDecline(String userId, RoomId roomId, EventId inviteId) {
+    void addDecline(String userId, RoomId roomId, EventId inviteId) {
         store.put(startKey(roomId).writeBytes(inviteId.toBytes()).toByteArray(), userId.getBytes(UTF_8));
     }
 

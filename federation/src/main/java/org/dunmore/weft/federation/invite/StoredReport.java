@@ -33,7 +33,8 @@ record StoredReport(String sourceName, long number, boolean isImported, InviteRe
     byte[] encode() {
         return new ByteWriter()
                 .writeString(sourceName)
-                .writeLong(number).writeBoolean(isImported)
+                .writeLong(number)
+                .writeBoolean(isImported)
                 .writeBytes(MessageCodec.encode(report))
                 .toByteArray();
     }
@@ -72,7 +73,10 @@ record StoredReport(String sourceName, long number, boolean isImported, InviteRe
 
     StoredReport withInvite(Invite invite) {
         return new StoredReport(
-                sourceName, number, isImported, new InviteReport(invite, report.version(), report.currentId(), report.redactionCount()));
+                sourceName,
+                number,
+                isImported,
+                new InviteReport(invite, report.version(), report.currentId(), report.redactionCount()));
     }
 
     StoredReport removeDescription() {

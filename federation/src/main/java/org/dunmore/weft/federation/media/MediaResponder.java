@@ -19,6 +19,7 @@ import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.MediaMessage.Request;
 import org.dunmore.weft.federation.wire.MediaMessage.Status;
 import org.dunmore.weft.federation.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the media requests of one connection. It reads a file only when the socket can take it, and checks the right each time. */
 final class MediaResponder implements Connection.StreamWorker {
@@ -90,7 +91,15 @@ final class MediaResponder implements Connection.StreamWorker {
                 || !room.getServers()
                         .getJoinedServers()
                         .contains(connection.getPeer().getName())) {
-            sendStatus(request, Status.UNAVAILABLE);
+            answerRequest(
+                    request,
+                    room == null
+                            ? null
+                            : InviteAvatars.findCitation(
+                                    context.node().store(),
+                                    room,
+                                    reference,
+                                    connection.getPeer().getName()));
             return REQUEST_COST;
         }
         CompletableFuture<RemovalChecks.Result> check = removalChecks.checkRemoval(
@@ -107,14 +116,20 @@ final class MediaResponder implements Connection.StreamWorker {
         if (citation.position() < 0) {
             // The event is on its way. A refusal would make the requester fetch a second copy for the site.
             sendStatus(request, getHopLimit(request) > 0 ? Status.PENDING : Status.UNAVAILABLE);
-        } else if (!context.rights().isShown(citation)) {
+        } else {
+            answerRequest(request, citation);
+        }
+        return REQUEST_COST;
+    }
+
+    private void answerRequest(Request request, @Nullable Citation citation) {
+        if (citation == null || !context.rights().isShown(citation)) {
             sendStatus(request, Status.UNAVAILABLE);
         } else if (context.rights().tryVerify(citation)) {
             readFile(request, citation);
         } else {
             handleMissingFile(request, citation);
         }
-        return REQUEST_COST;
     }
 
     private void deferRequest(Request request, Room room, CompletableFuture<?> check) {

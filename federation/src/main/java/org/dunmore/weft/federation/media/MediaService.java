@@ -23,6 +23,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RemoteFailureException;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -47,6 +48,7 @@ public final class MediaService {
     private final MediaContext context;
     private final CitationIndex index;
     private final MediaFetcher fetcher;
+    private final InviteAvatars inviteAvatars;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
     private final ForwardVerifier forwardVerifier;
@@ -66,6 +68,7 @@ public final class MediaService {
             Replicator replicator,
             MediaFiles files,
             Function<Room, RoomView> views,
+            Function<String, List<RoomGateway.RemoteInvite>> inviteFinder,
             LongToIntFunction packetRoundTrips) {
         index = new CitationIndex(node.store(), node.rooms());
         context = new MediaContext(
@@ -78,6 +81,7 @@ public final class MediaService {
         deletionAlarm = new Alarm(node.scheduler(), this::retryDeletions);
         pathSearches = new PathSearches(context);
         fetcher = new MediaFetcher(context, pathSearches);
+        inviteAvatars = new InviteAvatars(context, index, inviteFinder);
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
@@ -119,8 +123,11 @@ public final class MediaService {
                             || !citation.getSenderServer().equals(context.node().getServerName()))
                     .toList();
             if (candidates.isEmpty()) {
-                throw new RemoteFailureException(
-                        RemoteFailureException.Reason.NOT_FOUND, "no event that the user may read cites this file");
+                return inviteAvatars
+                        .openFile(id, userId, manifest, timeoutMillis)
+                        .orElseThrow(() -> new RemoteFailureException(
+                                RemoteFailureException.Reason.NOT_FOUND,
+                                "no event that the user may read cites this file"));
             }
             long deadline = context.getNow() + timeoutMillis;
             return fetchThroughAny(candidates, userId, timeoutMillis)

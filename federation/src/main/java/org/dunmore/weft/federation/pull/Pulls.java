@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.Outbox;
@@ -138,11 +139,17 @@ public final class Pulls {
     }
 
     private List<Pull> answerBundleRequest(String serverName, Pull request) {
-        return getTopic(request.subject())
-                .answerBundleRequest(new PullTarget(request.roomId(), serverName), new ByteReader(request.payload()))
-                .stream()
-                .map(answer -> createReply(request, PullStep.ANSWER, answer))
-                .toList();
+        try {
+            return getTopic(request.subject())
+                    .answerBundleRequest(
+                            new PullTarget(request.roomId(), serverName), new ByteReader(request.payload()))
+                    .stream()
+                    .map(answer -> createReply(request, PullStep.ANSWER, answer))
+                    .toList();
+        } catch (MalformedDataException _) {
+            // The import stored the request without reading it.
+            return List.of();
+        }
     }
 
     private void applyNotice(PullTarget source, Pull notice) {

@@ -26,7 +26,7 @@ public final class OfflinePackExport {
 
     private final int limit;
     private int cursor;
- private boolean isForInvitee;
+    private boolean isForInvitee;
     private @Nullable List<Head> repeatedHeads;
 
     private OfflinePackExport(RoomReplica replica, EventSet held, List<Head> heads, @Nullable EventSet permitted) {
@@ -55,9 +55,10 @@ public final class OfflinePackExport {
                 || (admittingServers.contains(replica.getLocalRoom().getServerName())
                         && rights.hasInvitedUser(serverName))) {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
-            OfflinePackExport export = new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
- export.isForInvitee = !admittingServers.contains(serverName);
- return export;
+            OfflinePackExport export =
+                    new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
+            export.isForInvitee = !admittingServers.contains(serverName);
+            return export;
         }
         LocalRoom local = replica.getLocalRoom();
         int[] removalPositions = IntStream.of(local.rights()
@@ -128,11 +129,11 @@ public final class OfflinePackExport {
     }
 
     /** Returns whether the recipient gets the room only because one of its users is invited. */
- public boolean isForInvitee() {
- return isForInvitee;
- }
+    public boolean isForInvitee() {
+        return isForInvitee;
+    }
 
- public boolean hasWork() {
+    public boolean hasWork() {
         return cursor < limit;
     }
 

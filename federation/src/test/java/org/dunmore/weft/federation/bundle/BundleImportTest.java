@@ -76,6 +76,7 @@ class BundleImportTest implements TimeSource {
         return 1_800_000_000_000L;
     }
 
+    /** Omits the record that would defer the import of the room. */
     private List<BundleRecord> exportRecords() {
         Node node = createNode(writer);
         Room room = node.getRooms().createRoom("@a:writer", "{}".getBytes(UTF_8));
@@ -91,7 +92,10 @@ class BundleImportTest implements TimeSource {
             }
         }
         Stream.generate(export::readChunk).takeWhile(Objects::nonNull).forEach(reader::addBytes);
-        return Stream.generate(reader::readRecord).takeWhile(Objects::nonNull).toList();
+        return Stream.generate(reader::readRecord)
+                .takeWhile(Objects::nonNull)
+                .filter(record -> record.type() != BundleRecord.INVITED_ROOM)
+                .toList();
     }
 
     private BundleImport.Report importRecords(List<BundleRecord> plaintexts, boolean signsAgain) {

@@ -1,12 +1,12 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.store.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -143,10 +143,13 @@ class BundleInviteeTest {
         EventId messageId = fixture.sendMessages(0, 10);
         carryBundle(0);
         fixture.simulation().awaitResult(fixture.getUser(0).sendMessages(fixture.roomId(), 5, 15_000));
-        List<byte[]> truncatedBundle = BundleTransport.exportBundle(fixture, 0, 2, false).stream().takeWhile(chunk -> chunk.length < 10_000).toList();
+        List<byte[]> truncatedBundle = BundleTransport.exportBundle(fixture, 0, 2, false).stream()
+                .takeWhile(chunk -> chunk.length < 10_000)
+                .toList();
 
         BundleTransport.importBundle(fixture, 2, lateBundle);
-        assertThat(BundleTransport.importBundle(fixture, 2, truncatedBundle).incompleteRooms()).hasSize(1);
+        assertThat(BundleTransport.importBundle(fixture, 2, truncatedBundle).incompleteRooms())
+                .hasSize(1);
         fixture.simulation().runFor(5000);
         fixture.restartServer(2, _ -> {});
         fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()));
@@ -156,7 +159,14 @@ class BundleInviteeTest {
     }
 
     private int countStagedRows() {
-        return fixture.getServer(2).getProcess().disk.listKeys(Table.BUNDLE_ROOMS.createKey(0), Table.BUNDLE_ROOMS.createKey(Integer.MAX_VALUE), Integer.MAX_VALUE).size();
+        return fixture.getServer(2)
+                .getProcess()
+                .disk
+                .listKeys(
+                        Table.BUNDLE_ROOMS.createKey(0),
+                        Table.BUNDLE_ROOMS.createKey(Integer.MAX_VALUE),
+                        Integer.MAX_VALUE)
+                .size();
     }
 
     /** Tries the join, and undoes it. */
@@ -164,15 +174,17 @@ class BundleInviteeTest {
         fixture.simulation().runFor(5000);
         SimulatedServer.Snapshot snapshot = fixture.getServer(2).takeSnapshot();
         boolean isListed = !fixture.listInviteIds(2).isEmpty();
-        boolean hasJoined = fixture.simulation().awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()).handle((_, failure) -> failure == null));
+        boolean hasJoined = fixture.simulation()
+                .awaitResult(fixture.getUser(2).joinRoom(fixture.roomId()).handle((_, failure) -> failure == null));
         assertThat(hasJoined).isEqualTo(isListed);
         fixture.restartServer(2, server -> server.restoreDisk(snapshot));
         return hasJoined;
     }
 
-    private void carryBundle(int writerIndex) { BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, writerIndex, 2, false));
- ServerProcess process = fixture.getServer(2).getProcess();
- process.runTask(() -> process.runAfterSync(() -> {}));
+    private void carryBundle(int writerIndex) {
+        BundleTransport.importBundle(fixture, 2, BundleTransport.exportBundle(fixture, writerIndex, 2, false));
+        ServerProcess process = fixture.getServer(2).getProcess();
+        process.runTask(() -> process.runAfterSync(() -> {}));
     }
 
     private static Fixture createFixture() {

@@ -44,6 +44,8 @@ class BundleRemovalTest {
 
         carryBundle(fixture, 1, 0, false);
         carryBundle(fixture, 0, 1, false);
+        fixture.simulation().awaitResult(fixture.getUser(1).joinRoom(fixture.roomId()));
+        carryBundle(fixture, 1, 0, false);
 
         assertThat(fixture.listEventIds(1)).isEqualTo(fixture.listEventIds(0));
     }

@@ -1,9 +1,9 @@
 package org.dunmore.weft.lab.simulator;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.AfterEach;
@@ -70,19 +70,20 @@ class DeclineTest {
     }
 
     @Test
- void declineCancelsAJoinThatWaitsForALink() {
- fixture.splitNetwork(2);
- simulation.runFor(Simulation.CONVERGENCE_MILLIS);
- CompletableFuture<EventId> join = invitee.joinRoom(fixture.roomId());
- simulation.runFor(1000);
+    void declineCancelsAJoinThatWaitsForALink() {
+        fixture.splitNetwork(2);
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        CompletableFuture<EventId> join = invitee.joinRoom(fixture.roomId());
+        simulation.runFor(1000);
 
- invitee.declineInvite(fixture.roomId());
- healNetwork();
+        invitee.declineInvite(fixture.roomId());
+        healNetwork();
 
- assertThat(join).isCompletedExceptionally();
- }
+        assertThat(join).isCompletedExceptionally();
+    }
 
- @Test void declineKeepsAConcurrentInvite() {
+    @Test
+    void declineKeepsAConcurrentInvite() {
         fixture.splitNetwork(0);
         declineInvite();
         assertThat(fixture.isDeclined(1, invitee)).isTrue();

@@ -134,7 +134,6 @@ class MediaTest extends FederationFixture {
     }
 
     @Test
-    @ExpectedToFail("a server fetches a file only through a room that it has joined")
     void remoteInviteeGetsTheAvatarBeforeJoining() throws Exception {
         federation.addServer("south");
         assertInviteeGetsAvatar("south");

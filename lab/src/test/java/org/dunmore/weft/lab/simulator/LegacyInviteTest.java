@@ -1,0 +1,140 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
+
+/** The invite messages and the stored rows of data format 6. Server 0 invites the users of server 1. */
+class LegacyInviteTest {
+    private final Simulation simulation = new Simulation(1, 2);
+    private final Fixture fixture = Fixture.createFixture(simulation, 1);
+    private final List<Message> sent = new ArrayList<>();
+
+    LegacyInviteTest() {
+        simulation.runFor(10_000);
+        simulation.addFrameListener((_, _, frame) -> sent.add(MessageCodec.decode(frame)));
+    }
+
+    @Test
+    void serverWithoutReportsGetsAnInviteAndItsWithdrawal() {
+        hideFeatures(1);
+
+        EventId inviteId = fixture.setMembership(0, 1, "invite");
+        simulation.runFor(10_000);
+        assertThat(fixture.listInviteIds(1)).containsExactly(inviteId);
+        fixture.setMembership(0, 1, "leave");
+        simulation.runFor(10_000);
+
+        assertThat(fixture.listInviteIds(1)).isEmpty();
+        assertThat(sent)
+                .filteredOn(Message.InviteMessage.class::isInstance)
+                .hasSize(2)
+                .hasOnlyElementsOfType(Message.Invite.class);
+    }
+
+    @Test
+    void declineIsPublishedAfterTheUpgradeOfTheInvitersServer() {
+        hideFeatures(0);
+        fixture.setMembership(0, 1, "invite");
+        simulation.runFor(10_000);
+        fixture.getUser(1).declineInvite(fixture.roomId());
+        simulation.runFor(10_000);
+        assertThat(sent).anyMatch(Message.Query.class::isInstance).noneMatch(Message.InviteDecline.class::isInstance);
+
+        fixture.restartServer(0, server -> Fixture.rewriteMessages(server, message -> message));
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
+    }
+
+    @Test
+    void storedInvitesAndDeclinesAreConverted() {
+        fixture.splitNetwork(1);
+        SimulatedUser decliner = fixture.getServer(1).getUser("decliner");
+        EventId declinedId =
+                simulation.awaitResult(fixture.getUser(0).setMembership(fixture.roomId(), decliner, "invite"));
+        EventId inviteId = fixture.setMembership(0, 1, "invite");
+        Room room = fixture.getRoom(0);
+        changeStore(1, store -> {
+            store.put(
+                    Table.INBOUND_INVITES
+                            .startKey()
+                            .writeString(fixture.getUser(1).id())
+                            .writeBytes(room.getEvent(0).getId().toBytes())
+                            .toByteArray(),
+                    MessageCodec.encode(new Message.Invite(
+                            room.getId(),
+                            inviteId,
+                            List.of(room.getEvent(room.findPosition(inviteId)).getBody()))));
+            store.put(
+                    Table.DECLINED_INVITES.startKey().writeString(decliner.id()).toByteArray(),
+                    Json.MAPPER.writeValueAsBytes(Json.MAPPER
+                            .createObjectNode()
+                            .put("user_id", decliner.id())
+                            .put("room_id", room.getId().toString())
+                            .put("invite_id", declinedId.toString())
+                            .putNull("source")));
+        });
+        assertThat(fixture.listInviteIds(1)).containsExactly(inviteId);
+
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(fixture.listInviteIds(1)).containsExactly(inviteId);
+        assertThat(fixture.isDeclined(0, decliner)).isTrue();
+    }
+
+    @Test
+    void declineThatAnEarlierReleaseStoredIsIndexed() {
+        fixture.setMembership(0, 1, "invite");
+        simulation.runFor(10_000);
+        fixture.getUser(1).declineInvite(fixture.roomId());
+        simulation.runFor(10_000);
+        fixture.splitNetwork(1);
+
+        changeStore(0, store -> {
+            List<byte[]> keys = new ArrayList<>();
+            Stream.of(Table.DECLINE_EVENTS, Table.INVITE_INDEX, Table.OUTBOUND_INVITES)
+                    .forEach(table -> store.scanPrefix(table.createKey(), (key, _) -> keys.add(key)));
+            keys.forEach(store::delete);
+        });
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+
+        assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
+    }
+
+    private void changeStore(int index, Consumer<KeyValueStore> change) {
+        ServerProcess process = fixture.getServer(index).getProcess();
+        process.runTask(() -> {
+            change.accept(process.disk);
+            process.runAfterSync(() -> {});
+        });
+        simulation.runFor(1000);
+        fixture.restartServer(index, _ -> {});
+    }
+
+    private void hideFeatures(int index) {
+        List<String> features = Protocol.FEATURES.stream()
+                .filter(name -> !name.equals(Message.InviteReport.FEATURE) && !name.equals(Message.Pull.FEATURE))
+                .toList();
+        fixture.restartServer(
+                index,
+                server -> Fixture.rewriteMessages(
+                        server,
+                        message -> message instanceof Message.Hello hello
+                                ? new Message.Hello(features, hello.siteName())
+                                : message));
+    }
+}
