@@ -83,7 +83,7 @@ final class InviteAvatars {
         return inviteFinder.apply(userId).stream()
                 .filter(invite -> invite.strippedState().stream()
                         .anyMatch(body -> body.type().equals("m.room.avatar")
-                                && CitationIndex.listCitedFiles(body).contains(id)))
+                                && FileReferences.findCitedFiles(body.content()).contains(id)))
                 .findFirst()
                 .map(invite -> {
                     MediaMessage.Reference reference =
