@@ -6,7 +6,9 @@ import { ClientEvent, createClient, type MatrixClient, Preset, SyncState } from 
 type Request =
   | { action: "create_room"; invitee: string }
   | { action: "send_message" | "await_message"; room_id: string; body: string }
-  | { action: "list_timeline" | "list_history" | "page_back"; room_id: string };
+  | { action: "set_levels"; room_id: string; levels: Record<string, number> }
+  | { action: "list_notices" }
+  | { action: "join_room" | "read_levels" | "list_timeline" | "list_history" | "page_back"; room_id: string };
 
 const PAGE_SIZE = 7;
 
@@ -73,6 +75,22 @@ async function handleRequest(client: MatrixClient, request: Request): Promise<un
       return (await client.sendTextMessage(request.room_id, request.body)).event_id;
     case "await_message":
       return awaitMessage(client, request.room_id, request.body);
+    case "join_room":
+      return (await client.joinRoom(request.room_id)).roomId;
+    case "set_levels":
+      // The requests start before any sync, so all of them edit the same document.
+      return Promise.all(
+        Object.entries(request.levels).map(([userId, level]) => client.setPowerLevel(request.room_id, userId, level)),
+      );
+    case "read_levels": {
+      const event = client.getRoom(request.room_id)?.currentState.getStateEvents("m.room.power_levels", "");
+      return event?.getContent().users ?? {};
+    }
+    case "list_notices":
+      return client
+        .getRooms()
+        .filter((room) => room.tags["m.server_notice"])
+        .flatMap((room) => listTimeline(client, room.roomId));
     case "page_back":
       return pageBack(client, request.room_id);
     case "list_timeline":

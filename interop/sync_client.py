@@ -123,7 +123,7 @@ class SyncedRoom:
 
     def apply_state(self, events: list[Event]) -> None:
         for event in events:
-            if "state_key" in event and is_synthetic(event):
+            if "state_key" in event and is_synthetic(event) and "users" not in event["content"]:
                 self.state.pop((event["type"], event["state_key"]), None)
             else:
                 self.state.update(map_state([event]))

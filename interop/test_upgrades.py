@@ -72,8 +72,7 @@ class UpgradeTest(ClusterTestCase):
         users = self.register_users("user")
         target = User(users[0].url, "target")
         room_id = create_private_room([*users, target], users[1:])
-        self.run_cluster_command("cut", "0", "1-2")
-        self.run_cluster_command("cut", "1", "2")
+        self.run_cluster_command("cut", "0", "1", "2")
         new_ids = [upgrade_room(user, room_id) for user in users[:2]]
         self.assertNotEqual(*new_ids)
         event_ids = {key: user.send_message(key, "in the split") for user, key in zip(users, [*new_ids, room_id])}

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.core.auth.RoomVersion;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -33,10 +35,10 @@ final class CapabilityEndpoints {
         router.addRoute("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
         String capabilities =
                 """
-            {"capabilities":{"m.room_versions":{"default":"%s","available":{"12":"stable","org.dunmore.weft.1":"stable"}},
+            {"capabilities":{"m.room_versions":{"default":"%s","available":{%s}},
             "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
             "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
-            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""".formatted(context.config().client().defaultRoomVersion().getIdentifier());
+            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""".formatted(context.config().client().defaultRoomVersion().getIdentifier(), RoomVersion.listIdentifiers().stream().map(identifier -> '"' + identifier + "\":\"stable\"").collect(Collectors.joining(",")));
         routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(capabilities));
 
         routes.addRoute(

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.server.client.room.ServerNotices;
+import org.dunmore.weft.server.client.levels.LevelEdits;
+import org.dunmore.weft.server.client.room.LostChangeNotifier;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -72,7 +75,7 @@ public final class ClientApi {
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
         new MembershipEndpoints(routes, rooms, memberships, aliases).addRoutes();
-        new SendEndpoints(routes, rooms, transactions, memberships, aliases, this::getView).addRoutes();
+        
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
@@ -96,6 +99,9 @@ public final class ClientApi {
                         context, rooms, memberships, aliases, directory, accountData::copyRoomSettings),
                 this::getView);
         upgrades.addRoutes(routes);
+LevelEdits levelEdits = timeline.createLevelEdits(context.store());
+new SendEndpoints(routes, rooms, transactions, memberships, aliases, levelEdits, this::getView).addRoutes();
+new LostChangeNotifier(context, new ServerNotices(context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom), this::getView).startChecks();
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();

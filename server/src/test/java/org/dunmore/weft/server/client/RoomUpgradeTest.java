@@ -13,7 +13,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
-import org.dunmore.weft.server.client.common.LevelDocument;
+import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;

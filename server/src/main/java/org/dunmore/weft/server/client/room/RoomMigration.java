@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.core.view.Declines;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -71,7 +72,7 @@ final class RoomMigration {
                 || !isLocalMember(successor, tombstone.getSender())) {
             return CompletableFuture.completedFuture(null);
         }
-        StateCopier copier = new StateCopier(links, room, successor, tombstone);
+        StateCopier copier = new StateCopier(context.store(), links, room, successor, tombstone);
         return SlicedLoop.runSteps(
                         context, copier.listSnapshot(), event -> copyEvent(copier, event, tombstone.getSender()))
                 .thenRun(() -> markFinished(SNAPSHOT_STEP));
@@ -123,11 +124,10 @@ final class RoomMigration {
                         && successor.getCurrentState().getJoinRule().equals("public"));
     }
 
-    private static boolean hasLeft(Room successor, String userId) {
+    private boolean hasLeft(Room successor, String userId) {
         StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
         return member != null
-                && member.getMembership() == Membership.LEAVE
-                && member.getSender().equals(userId);
+                && (Declines.isDeclined(context.store(), member) || (member.getMembership() == Membership.LEAVE && member.getSender().equals(userId)));
     }
 
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */
@@ -146,7 +146,7 @@ final class RoomMigration {
         if (successor == null || !links.isConfirmedReplacement(room, successor)) {
             return CompletableFuture.completedFuture(null);
         }
-        StateCopier copier = new StateCopier(links, room, successor, tombstone);
+        StateCopier copier = new StateCopier(context.store(), links, room, successor, tombstone);
         return SlicedLoop.runSteps(
                 context,
                 copier.listLateChanges(),

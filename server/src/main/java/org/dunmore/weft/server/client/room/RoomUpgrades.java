@@ -24,7 +24,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.LevelDocument;
+import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +100,7 @@ public final class RoomUpgrades {
             content.put("events_default", closedLevel).remove(StateCopier.COPY_OF);
             content.withObjectProperty(LevelDocument.EVENTS)
                     .put(EventTypes.REDACTION, levels.getRequiredLevel(EventTypes.REDACTION, false));
-            authorIfPermitted(room, userId, EventTypes.POWER_LEVELS, "", content);
+            authorIfPermitted(room, userId, EventTypes.POWER_LEVELS, "", LevelDocument.encodeChange(room, content));
         }
 
         void authorIfPermitted(Room room, String userId, String type, @Nullable String stateKey, ObjectNode content) {

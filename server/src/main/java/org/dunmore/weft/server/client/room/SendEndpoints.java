@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.server.client.levels.LevelEdits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -31,6 +32,7 @@ public final class SendEndpoints {
     private final Transactions transactions;
     private final Memberships memberships;
     private final Aliases aliases;
+private final LevelEdits levelEdits;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -38,13 +40,12 @@ public final class SendEndpoints {
             RoomAccess rooms,
             Transactions transactions,
             Memberships memberships,
-            Aliases aliases,
-            Function<Room, RoomView> views) {
+            Aliases aliases, LevelEdits levelEdits, Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
         this.transactions = transactions;
         this.memberships = memberships;
-        this.aliases = aliases;
+        this.aliases = aliases;this.levelEdits = levelEdits;
         this.views = views;
     }
 
@@ -125,6 +126,9 @@ public final class SendEndpoints {
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);
+if (stateKey.isEmpty()) {
+return createResponse(levelEdits.writeDocument(rooms.getJoinedRoom(roomId, sender), session, content.object(), delta -> rooms.authorEvent(room, sender, type, stateKey, delta)));
+}
                     } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {
                         aliases.validateCanonicalAlias(room, content);
                     }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.core.view.Declines;
+import org.dunmore.weft.core.store.KeyValueStore;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Seals;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.LevelDocument;
+import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -38,7 +40,8 @@ final class StateCopier {
             EventTypes.REDACTION,
             UpgradeLinks.TOMBSTONE_TYPE);
 
-    private final UpgradeLinks links;
+    private final KeyValueStore store;
+private final UpgradeLinks links;
     private final Room source;
     private final Room target;
     private final List<UpgradeLinks.Tombstone> tombstones;
@@ -46,8 +49,8 @@ final class StateCopier {
     /** The state from which the upgrade created {@link #target}. It is empty for the room of a concurrent upgrade. */
     private final int snapshotFrontier;
 
-    StateCopier(UpgradeLinks links, Room source, Room target, StateEvent tombstone) {
-        this.links = links;
+    StateCopier(KeyValueStore store, UpgradeLinks links, Room source, Room target, StateEvent tombstone) {
+        this.store = store; this.links = links;
         this.source = source;
         this.target = target;
         tombstones = links.listTombstones(source);
@@ -159,7 +162,7 @@ final class StateCopier {
 
     private @Nullable ObjectNode createMemberContent(StateEvent event) {
         Membership membership = selectMembership(event);
-        if (membership == Membership.NONE) {
+        if (membership == Membership.NONE || (membership == Membership.INVITE && isDeclined(event))) {
             return null;
         }
         ObjectNode content = membership == event.getMembership()
@@ -168,7 +171,9 @@ final class StateCopier {
         return content.put("membership", membership.getJsonValue());
     }
 
-    private Membership selectMembership(StateEvent event) {
+    private boolean isDeclined(StateEvent event) { return Declines.isDeclined(store, event) && source.getCurrentState().getMembership(event.getStateKey()) != Membership.JOIN; }
+
+private Membership selectMembership(StateEvent event) {
         StateEvent current = target.getCurrentState().get(EventTypes.MEMBER, event.getStateKey());
         Membership copied = current != null && isCopy(current) ? current.getMembership() : Membership.NONE;
         return switch (event.getMembership()) {
@@ -287,7 +292,7 @@ final class StateCopier {
                 after.copyEntry(entry, content);
             }
         }
-        return LevelDocument.parseContent(content).equals(current) ? null : content;
+        return LevelDocument.parseContent(content).equals(current) ? null : LevelDocument.encodeChange(target, content);
     }
 
     private boolean isCopy(StateEvent targetEvent) {

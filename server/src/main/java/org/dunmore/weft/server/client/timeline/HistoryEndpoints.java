@@ -121,7 +121,7 @@ final class HistoryEndpoints {
                                     && filter.acceptsTypeAndSender(stateEvent.getType(), stateEvent.getSender())
                                     && filter.acceptsRoom(reader.getRoom().getId())),
                     stateEvent -> {
-                        RenderedEvent rendered = latestReader.readStateEvent(stateEvent);
+                        RenderedEvent rendered = latestReader.readStateEvent(state, stateEvent);
                         if (filter.acceptsEvent(rendered)) {
                             latestReader.writeRoomEvent(rendered, output);
                         }
@@ -193,8 +193,7 @@ final class HistoryEndpoints {
     }
 
     static RenderedEvent readRequestedEvent(Request request, RoomReader reader) {
-        int position = reader.getRoom().findPosition(request.parsePathParameter("eventId", EventId::parse));
-        RenderedEvent event = position < 0 ? null : reader.readEvent(position);
+        EventId eventId = request.parsePathParameter("eventId", EventId::parse); int position = reader.getRoom().findPosition(eventId); RenderedEvent event = position < 0 ? reader.readMergedLevels(eventId) : reader.readEvent(position);
         if (event == null) {
             throw createNotFound();
         }

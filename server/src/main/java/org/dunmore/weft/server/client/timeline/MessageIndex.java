@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.server.client.levels.LevelDocument;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -283,8 +284,7 @@ final class MessageIndex {
 
     private boolean mayMentionRoom(StoredEvent event) {
         StateGraph graph = room.getStateGraph();
-        PowerLevels levels =
-                graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
+        PowerLevels levels = LevelDocument.storesDeltas(room) ? room.getState(event.getFrontierBefore()).getPowerLevels() : graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
         return levels.getUserLevel(event.getSender()) >= levels.getTable().getRoomMentionLevel();
     }
 

@@ -26,7 +26,9 @@ record RenderedEvent(
     static final int SYNTHETIC = -1;
     static final int NO_REDACTION = -1;
 
-    RenderedEvent removePreviousContent() {
+    RenderedEvent replacePosition(int newPosition) { return new RenderedEvent(newPosition, sender, type, stateKey, hasUrl, redactionPosition, json); }
+
+RenderedEvent removePreviousContent() {
         JsonNode event = Json.MAPPER.readTree(json);
         return event.withObjectProperty("unsigned").remove("prev_content") == null
                 ? this

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.server.client.levels.MergedLevels;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.state.RoomState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -32,12 +35,10 @@ final class StateEndpoints {
 
     Response getState(Request request) {
         RoomReader reader = services.openReader(request);
-        return StateStream.streamEvents(
-                request,
-                reader,
-                new JsonOutput(4096).beginArray(),
-                "]",
-                StateStream.selectEvents(reader.getReadableState(), _ -> true));
+        reader.recordLevelsDelivery(StateGraph.EMPTY_FRONTIER);
+RoomState state = reader.getReadableState();
+JsonOutput output = new JsonOutput(4096).beginArray();
+return StateStream.streamValues(request, output, "]", StateStream.selectEvents(state, _ -> true), event -> reader.writeRoomEvent(reader.readStateEvent(state, event), output));
     }
 
     Response getStateEvent(Request request) {
@@ -47,11 +48,13 @@ final class StateEndpoints {
         if (event == null || !RoomReader.isServedState(event)) {
             throw MatrixException.createNotFoundError("the room's state has no event with this type and state key");
         }
-        if (!"event".equals(request.findQueryParameter("format"))) {
-            return Response.fromJson(readContent(reader, event));
+        if (MergedLevels.isLevelsKey(event.getType(), stateKey)) { reader.recordLevelsDelivery(StateGraph.EMPTY_FRONTIER); }
+RenderedEvent rendered = reader.readStateEvent(reader.getReadableState(), event);
+if (!"event".equals(request.findQueryParameter("format"))) {
+            return Response.fromJson(readContent(rendered));
         }
         JsonOutput output = new JsonOutput(512);
-        reader.writeRoomEvent(reader.readStateEvent(event), output);
+        reader.writeRoomEvent(rendered, output);
         return Response.fromJson(output.getBytes().toByteArray());
     }
 
@@ -107,7 +110,7 @@ final class StateEndpoints {
         List<StateEvent> members =
                 StateStream.selectEvents(reader.getReadableState(), event -> event.getMembership() == Membership.JOIN);
         return StateStream.streamValues(request, output, "}}", members, member -> {
-            JsonNode content = readContent(reader, member);
+            JsonNode content = readContent(reader.readStateEvent(member));
             ObjectNode profile = Json.MAPPER.createObjectNode();
             // The specification omits an absent name, but matrix-nio requires the property.
             profile.put("display_name", content.path("displayname").stringValue(null));
@@ -129,8 +132,8 @@ final class StateEndpoints {
         return version;
     }
 
-    private static JsonNode readContent(RoomReader reader, StateEvent event) {
-        return Json.MAPPER.readTree(reader.readStateEvent(event).json()).path("content");
+    private static JsonNode readContent(RenderedEvent event) {
+        return Json.MAPPER.readTree(event.json()).path("content");
     }
 
     private static Membership parseMembership(Request request, String parameterName) {

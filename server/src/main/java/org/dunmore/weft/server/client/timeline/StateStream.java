@@ -47,14 +47,7 @@ final class StateStream implements Response.ChunkSource {
         return state.listEvents(event -> RoomReader.isServedState(event) && predicate.test(event));
     }
 
-    /** Returns a response with the content of {@code output}, then {@code events}, then {@code suffix}. */
-    static Response streamEvents(
-            Request request, RoomReader reader, JsonOutput output, String suffix, List<StateEvent> events) {
-        return streamValues(
-                request, output, suffix, events, event -> reader.writeRoomEvent(reader.readStateEvent(event), output));
-    }
-
-    /** Like {@link #streamEvents}, with what {@code eventWriter} writes to {@code output} for each event, which may be nothing. */
+    /** Returns a response with the content of {@code output}, then what {@code eventWriter} writes to it for each event, then {@code suffix}. */
     static Response streamValues(
             Request request,
             JsonOutput output,

@@ -69,6 +69,7 @@ final class SyncEndpoint {
                 parsed.options(),
                 token,
                 request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
+        services.deliveredLevels().recordSyncRequest(viewer.tokenHash(), request.findQueryParameter("since"));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
         poll.scheduleCheck();

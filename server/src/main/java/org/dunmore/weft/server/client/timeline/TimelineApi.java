@@ -1,5 +1,9 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.server.client.levels.MergedLevels;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.server.client.levels.DeliveredLevels;
+import org.dunmore.weft.server.client.levels.LevelEdits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -47,7 +51,7 @@ public final class TimelineApi {
                 new PageSizes(context.time()),
                 new RoomSummaries(),
                 new SyncTokens(boots, new TokenSections(context.store())),
-                workQueue);
+                new MergedLevels(context.store(), context.commitGate()), new DeliveredLevels(), workQueue);
         ResponseBatcher batcher = new ResponseBatcher(context.eventLoop(), context.pollInterval(), context.time());
         rooms.addAppendListener(
                 room -> batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
@@ -106,7 +110,10 @@ public final class TimelineApi {
                         request, services.openReader(request), reader -> renderer.apply(new TimelineAccess(reader)));
     }
 
-    public RoomView getView(Room room) {
+    /** Returns the writer of power levels that knows which levels these endpoints have served. */
+public LevelEdits createLevelEdits(KeyValueStore store) { return new LevelEdits(store, services.mergedLevels(), services.deliveredLevels()); }
+
+public RoomView getView(Room room) {
         return services.views().getView(room);
     }
 }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.server.client.levels.MergedLevels;
+import org.dunmore.weft.server.client.levels.DeliveredLevels;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -21,7 +23,7 @@ record TimelineServices(
         PageSizes pageSizes,
         RoomSummaries summaries,
         SyncTokens tokens,
-        WorkQueue workQueue) {
+        MergedLevels mergedLevels, DeliveredLevels deliveredLevels, WorkQueue workQueue) {
 
     RoomReader openReader(Viewer viewer, Room room) {
         RoomView view = views.getView(room);

@@ -87,13 +87,24 @@ public final class AccountData {
         return events;
     }
 
-    /** Gives {@code successorId} the user's tags of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
+    /** Marks {@code roomId} as the user's room for server notices, as far as the quota permits. */
+public void tagNoticeRoom(String userId, RoomId roomId) {
+ObjectNode content = JsonFields.createObject();
+content.putObject("tags").putObject("m.server_notice");
+storeWithinQuota(userId, roomId.toString(), TAG_TYPE, content);
+}
+
+private void storeWithinQuota(String userId, String scope, String type, ObjectNode content) {
+try { storeEntry(userId, scope, type, content); } catch (MatrixException error) {
+LoggerFactory.getLogger(AccountData.class).warn("cannot store {} for {}: {}", type, userId, error.getMessage()); }
+}
+
+/** Gives {@code successorId} the user's tags of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
     public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
         ObjectNode tags = entries.find(userId, roomId.toString(), TAG_TYPE);
         ObjectNode direct = entries.find(userId, GLOBAL_SCOPE, DIRECT_TYPE);
-        try {
-            if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
-                storeEntry(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
+        if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
+                storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
             }
             if (direct != null) {
                 ObjectNode content = direct.withObjectProperty("content").deepCopy();
@@ -107,13 +118,10 @@ public final class AccountData {
                     }
                 }
                 if (!content.equals(direct.get("content"))) {
-                    storeEntry(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
+                    storeWithinQuota(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
                 }
             }
-        } catch (MatrixException e) {
-            LoggerFactory.getLogger(AccountData.class)
-                    .warn("cannot copy the settings of {} to {}: {}", userId, successorId, e.getMessage());
-        }
+        
     }
 
     @Nullable

@@ -1,0 +1,139 @@
+package org.dunmore.weft.server.client.levels;
+
+import org.dunmore.weft.core.state.LevelEntry;
+import java.util.TreeSet;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateGraph;
+import java.util.ArrayList;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.auth.Membership;
+import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.event.Identifiers;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Map;
+import java.util.Comparator;
+import java.util.HashMap;
+import org.dunmore.weft.core.view.Contents;
+import java.util.List;
+import org.dunmore.weft.core.graph.Room;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.event.EventTypes;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.Set;
+/** Finds and describes the state changes of local users that a merge has left without effect. */
+public final class LostChanges {
+    private static final int MAX_DESCRIBED_ENTRIES = 5;
+
+    private final Room room;
+    private final RoomState state;
+
+    public LostChanges(Room room) {
+        this.room = room;
+        state = room.getCurrentState();
+    }
+
+    /**
+     * Returns, in the order of the log, the events of users of {@code serverName} that may have lost their effect since the room had
+     * {@code olderFrontier} and {@code olderEventCount} state events.
+     */
+    public List<StateEvent> listCandidates(String serverName, int olderFrontier, int olderEventCount) {
+        Set<StateEvent> events = new TreeSet<>(Comparator.comparingInt(StateEvent::getIndex));
+        Consumer<@Nullable StateEvent> collector = event -> {
+            if (event != null && Identifiers.isUserOfServer(event.getSender(), serverName)) {
+                events.add(event);
+            }
+        };
+        RoomState older = room.getState(olderFrontier);
+        state.listNewlyCanceled(older).forEach(collector);
+        if (older.size() > 0) {
+            state.forEachDifference(older, (oldEvent, _) -> collector.accept(oldEvent));
+            if (!state.hasSameLevels(older)) {
+                older.listLevelEntries().forEach(entry -> collector.accept(entry.winner()));
+            }
+        }
+        StateGraph graph = room.getStateGraph();
+        IntStream.range(olderEventCount, graph.getCommittedEventCount()).mapToObj(graph::getEvent).forEach(collector);
+        return List.copyOf(events);
+    }
+
+    /** Returns a sentence about what {@code event} has lost, or null if it has its effect or a later event has replaced it. */
+    public @Nullable String describeLoss(StateEvent event) {
+        String change = MergedLevels.isLevelsKey(event.getType(), event.getStateKey()) ? describeLostEntries(event) : describeLostEvent(event);
+        if (change == null) {
+            return null;
+        }
+        return "Your " + change + (state.isCanceled(event)
+                ? " was canceled: a change that was made at the same time does not permit it."
+                : " was overridden by a different change that was made at the same time.");
+    }
+
+    private @Nullable String describeLostEvent(StateEvent event) {
+        StateEvent winner = state.get(event.getType(), event.getStateKey());
+        if (isReplacedBy(event, winner) && !state.isCanceled(event)) {
+            return null;
+        }
+        if (event.getType().equals(EventTypes.MEMBER)) {
+            return describeLostMembership(event);
+        }
+        ObjectNode content = readContent(event);
+        if (winner != null && content.equals(readContent(winner))) {
+            return null;
+        }
+        if (event.getType().equals(EventTypes.SEAL)) {
+            return content.has("automatic") ? null : "change of the seal of " + event.getStateKey();
+        }
+        return ("change of " + event.getType() + " " + event.getStateKey()).strip();
+    }
+
+    private @Nullable String describeLostMembership(StateEvent event) {
+        String target = event.getStateKey();
+        Membership current = state.getMembership(target);
+        StateEvent replaced = event.getReplacedEvent();
+        Membership previous = replaced == null ? Membership.NONE : replaced.getMembership();
+        if (current == event.getMembership()) {
+            return null;
+        }
+        return switch (event.getMembership()) {
+            case BAN -> "ban of " + target;
+            case INVITE -> current == Membership.JOIN ? null : "invite of " + target;
+            case JOIN -> previous == Membership.JOIN ? null : "join";
+            case LEAVE -> {
+                if (previous == Membership.BAN) {
+                    yield current == Membership.BAN ? "unban of " + target : null;
+                }
+                yield current == Membership.JOIN || current == Membership.INVITE ? "removal of " + target : null;
+            }
+            case KNOCK, NONE -> null;
+        };
+    }
+
+    private @Nullable String describeLostEntries(StateEvent event) {
+        if (state.hasSameLevels(room.getState(event.getFrontierAfter()))) {
+            return null;
+        }
+        Map<LevelDocument.Entry, LevelEntry> winners = new HashMap<>();
+        state.listLevelEntries().forEach(entry -> winners.put(new LevelDocument.Entry(entry.section(), entry.name()), entry));
+        LevelDocument after = LevelDocument.readLevels(room, event.getFrontierAfter());
+        List<String> descriptions = new ArrayList<>();
+        for (LevelDocument.Entry entry : LevelDocument.readLevels(room, event.getFrontierBefore()).listDifferences(after)) {
+            LevelEntry winner = winners.get(entry);
+            Long level = after.findLevel(entry);
+            if (winner == null ? level != null : (!Objects.equals(level, winner.level()) && (state.isCanceled(event) || !isReplacedBy(event, winner.winner())))) {
+                descriptions.add(entry.name() + " to " + (level == null ? "the default" : level));
+            }
+        }
+        return descriptions.isEmpty()
+                ? null
+                : descriptions.stream().limit(MAX_DESCRIBED_ENTRIES).collect(Collectors.joining(", ", "change of the power levels (", descriptions.size() > MAX_DESCRIBED_ENTRIES ? ", and more)" : ")"));
+    }
+
+    private boolean isReplacedBy(StateEvent event, @Nullable StateEvent winner) {
+        return winner != null && room.getStateGraph().includesEvent(winner.getFrontierAfter(), event);
+    }
+
+    private ObjectNode readContent(StateEvent event) {
+        return Contents.parseContent(room.getEvent(event.getPosition()).getBody());
+    }
+}
