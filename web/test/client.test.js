@@ -9,3 +9,4 @@ import "./client/relations.js";
 import "./client/rooms.js";
 import "./client/search.js";
 import "./client/timeline.js";
+import "./client/upgrades.js";

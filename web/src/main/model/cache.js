@@ -1,10 +1,19 @@
 import { MEMBER_TYPE, POWER_TYPE, SEAL_TYPE } from "./events.js";
 import { Room } from "./room.js";
 import { listValues, ownUserId, writeValue } from "./storage.js";
+import { TOMBSTONE_TYPE } from "./upgrades.js";
 
 /** Entries of another format are ignored. */
 const FORMAT = 1;
-const STATE_TYPES = ["m.room.create", "m.room.name", "m.room.topic", "m.room.canonical_alias", POWER_TYPE, SEAL_TYPE];
+const STATE_TYPES = [
+  "m.room.create",
+  "m.room.name",
+  "m.room.topic",
+  "m.room.canonical_alias",
+  POWER_TYPE,
+  SEAL_TYPE,
+  TOMBSTONE_TYPE,
+];
 
 /**
  * Stores what the page needs to show `room` without a connection.

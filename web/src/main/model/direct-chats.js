@@ -1,5 +1,6 @@
 /** @import { Joins } from "./joins.js" */
 /** @import { Room } from "./room.js" */
+import { getSuccessorId } from "./upgrades.js";
 
 /**
  * Two users who start a chat with each other in a split create two rooms. Each page then joins the other's room, and both
@@ -54,10 +55,11 @@ export function findDirectInviter(room) {
 }
 
 /**
- * Returns the other user of an unnamed, private room of two.
+ * Returns the other user of an unnamed, private room of two that no upgrade has replaced.
  * @param {Room} room
  */
 export function findPartner(room) {
+  if (getSuccessorId(room)) return undefined;
   const hasTwoUsers = room.section === "join" && room.joinedCount + room.invitedCount === 2;
   return hasTwoUsers && !room.getExplicitName() && room.state.isPrivate() ? room.heroIds[0] : undefined;
 }

@@ -70,6 +70,19 @@ export class Outbox {
     return this.messages.filter((message) => message.roomId === room.id && !this.#isInTimeline(message));
   }
 
+  /**
+   * Queues each message that an upgraded room has refused for its replacement.
+   * @param {(room: Room) => Room | undefined} findSuccessor
+   */
+  redirectRefusedMessages(findSuccessor) {
+    for (const message of this.messages.filter(({ failure }) => failure?.status === 403)) {
+      const room = this.#rooms.get(message.roomId);
+      const roomId = room && findSuccessor(room)?.id;
+      if (roomId)
+        this.#updateMessage(message, { roomId, failure: undefined, isRefused: false, firstAttempt: undefined });
+    }
+  }
+
   /** @param {(message: OutgoingMessage) => boolean} isDelayed whether a message must not be sent yet */
   startRequests(isDelayed) {
     for (const message of this.messages) {

@@ -1,6 +1,7 @@
 /** @import { Recording } from "./recording.js" */
 /** @import { Section } from "./room.js" */
 /** @import { Search } from "./search.js" */
+
 import { sleepMillis } from "./api.js";
 import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
 import { notifyChange } from "./changes.js";
@@ -10,6 +11,7 @@ import { Joins } from "./joins.js";
 import { Outbox } from "./outbox.js";
 import { Room } from "./room.js";
 import { SyncLoop } from "./sync.js";
+import { Upgrades } from "./upgrades.js";
 import { Uploads } from "./upload-queue.js";
 
 /** Delayed requests start, and durations on the screen advance, at this interval. */
@@ -26,6 +28,7 @@ class Store {
   fileRequests = new FileRequests();
   /** @type {Recording | undefined} */
   recording;
+  upgrades = new Upgrades(this.rooms);
   sync = new SyncLoop();
   hasSynced = false;
   /** The selected tab of the open room. */
@@ -122,6 +125,9 @@ class Store {
   /** Call it after each render, when the timeline's viewport is known. */
   startRequests() {
     this.joins.removeFinishedEntries();
+    const successor = this.upgrades.followOpenRoom(this.getOpenRoom());
+    if (successor) this.selectRoom(successor.id);
+    this.outbox.redirectRefusedMessages((room) => this.upgrades.findSuccessor(room));
     this.joins.resumeAcceptedInvites();
     this.directChats.acceptCrossedInvites();
     if (this.sync.failure) this.uploads.restartOrderTimeouts();

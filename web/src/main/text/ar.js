@@ -202,6 +202,13 @@ export const ARABIC = {
   confirmSeal: "هل تريد حجب {target} في {room}؟ ستُخفى كل رسائله التي لم تصل إلى هنا بعد، حتى ترفع الحجب.",
   unseal: "رفع الحجب",
   confirmUnseal: "هل تريد رفع الحجب عن {target} في {room}؟ ستظهر رسائله المخفية.",
+  upgradeRoom: "ترقية الغرفة",
+  confirmUpgrade:
+    "هل تريد ترقية {room}؟ سينتقل أعضاؤها وإعداداتها وقرارات الحظر إلى غرفة جديدة. تبقى الرسائل السابقة متاحة للقراءة في هذه الغرفة.",
+  upgradeOutdatedServers: "هذه الخوادم قديمة، ولن يتمكن مستخدموها من الكتابة قبل ترقيتها: {servers}.",
+  upgradeUncheckedServers: "تعذّر التحقق من هذه الخوادم: {servers}.",
+  roomWasReplaced: "تمت ترقية هذه الغرفة، وتستمر المحادثة في غرفة جديدة.",
+  roomHasPredecessor: "الرسائل السابقة موجودة في الغرفة التي سبقت الترقية.",
   leaveRoom: "مغادرة الغرفة",
   confirmLeave: "هل تريد مغادرة {room}؟",
   lastModeratorCannotPromote:

@@ -198,6 +198,14 @@ export const ENGLISH = {
     "Seal {target} in {room}? Every message from them that has not arrived here yet will be hidden, until you unseal.",
   unseal: "Unseal",
   confirmUnseal: "Unseal {target} in {room}? Their hidden messages will appear.",
+  upgradeRoom: "Upgrade room",
+  confirmUpgrade:
+    "Upgrade {room}? Its members, settings and bans move to a new room. Earlier messages stay readable in this one.",
+  upgradeOutdatedServers:
+    "These servers are outdated, and their users cannot write until they are upgraded: {servers}.",
+  upgradeUncheckedServers: "These servers could not be checked: {servers}.",
+  roomWasReplaced: "This room was upgraded, and continues in a new room.",
+  roomHasPredecessor: "Earlier messages are in the room before the upgrade.",
   leaveRoom: "Leave room",
   confirmLeave: "Leave {room}?",
   lastModeratorCannotPromote:

@@ -210,6 +210,14 @@ export const FRENCH = {
     "Masquer {target} dans {room} ? Tous ses messages qui ne sont pas encore arrivés ici seront masqués jusqu’à nouvel ordre.",
   unseal: "Ne plus masquer",
   confirmUnseal: "Ne plus masquer {target} dans {room} ? Ses messages masqués apparaîtront.",
+  upgradeRoom: "Mettre à niveau le salon",
+  confirmUpgrade:
+    "Mettre à niveau {room} ? Ses membres, ses réglages et ses bannissements passent dans un nouveau salon. Les anciens messages restent lisibles dans celui-ci.",
+  upgradeOutdatedServers:
+    "Ces serveurs sont obsolètes, et leurs utilisateurs ne pourront pas écrire avant leur mise à jour : {servers}.",
+  upgradeUncheckedServers: "Ces serveurs n’ont pas pu être vérifiés : {servers}.",
+  roomWasReplaced: "Ce salon a été mis à niveau et continue dans un nouveau salon.",
+  roomHasPredecessor: "Les anciens messages sont dans le salon d’avant la mise à niveau.",
   leaveRoom: "Quitter le salon",
   confirmLeave: "Quitter {room} ?",
   lastModeratorCannotPromote:

@@ -1,5 +1,6 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
+
 import { inviteUser, leaveRoom, parseUserId } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
 import { getServerName, POWER_TYPE } from "../model/events.js";
@@ -14,6 +15,7 @@ import { INVITE_LABELS } from "./network.js";
 import { h, useState } from "./preact.js";
 import { UserField } from "./room-forms.js";
 import { getRoomTitle } from "./room-list.js";
+import { UpgradeButton } from "./upgrade.js";
 
 const MAX_ROWS = 100;
 const SEAL_LABELS = /** @type {const} */ ({ none: false, automatic: "labelAutoSealed", manual: "labelSealed" });
@@ -55,6 +57,7 @@ export function PeoplePanel({ room }) {
       ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
       : !room.membersTask.isCurrent() && h("p", { class: "detail" }, getText("loading")),
     renderList("server-list", "servers", matchingServers, (name) => renderServer(room, name)),
+    h(UpgradeButton, { room }),
     h(Button, { label: "leaveRoom", action: () => confirmLeave(room) }),
   );
 }

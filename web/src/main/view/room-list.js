@@ -37,7 +37,8 @@ function renderRoom({ room, title }) {
   const hasRefusal =
     store.outbox.messages.some((message) => message.roomId === room.id && message.isRefused) ||
     store.uploads.listUploads(room.id).some((upload) => upload.error);
-  const isEarlierChat = store.directChats.listRooms(room)[0] !== room;
+  const isEarlierChat =
+    store.directChats.listRooms(room)[0] !== room || store.upgrades.findSuccessor(room) !== undefined;
   if (isEarlierChat && !isOpen && !hasRefusal && !room.draftText && room.unread.count === 0) return null;
   return h(
     "li",

@@ -1,8 +1,10 @@
 /** @import { Room } from "../model/room.js" */
+
 import { forgetRoom } from "../model/actions.js";
 import { toText } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
+import { getSuccessorId } from "../model/upgrades.js";
 import { getText } from "../text/translate.js";
 import { Composer } from "./composer.js";
 import { Button } from "./controls.js";
@@ -12,6 +14,7 @@ import { PeoplePanel } from "./people.js";
 import { Fragment, h } from "./preact.js";
 import { getRoomTitle } from "./room-list.js";
 import { TimelineView } from "./timeline.js";
+import { renderPredecessorLinks, renderSuccessorLink } from "./upgrade.js";
 
 /** The tabs of a room. Each name is also the key of the tab's text. */
 const PANELS = /** @type {const} */ ([
@@ -71,14 +74,17 @@ export function RoomView({ room }) {
 /** @param {{room: Room}} props */
 function ChatPanel({ room }) {
   const [current, ...earlierRooms] = store.directChats.listRooms(room);
+  const isReplaced = getSuccessorId(room) !== "";
   return h(
     Fragment,
     null,
     (room === current ? earlierRooms : [current]).map((other) => renderChatLink(other, other === current)),
+    renderPredecessorLinks(room),
     h(TimelineView, { room }),
+    isReplaced && renderSuccessorLink(room),
     room.section !== "join"
       ? h(RemovalNotice, { room })
-      : (room === current || room.draftText) && h(Composer, { room }),
+      : ((room === current && !isReplaced) || room.draftText) && h(Composer, { room }),
   );
 }
 

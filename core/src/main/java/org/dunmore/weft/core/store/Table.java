@@ -145,10 +145,10 @@ public enum Table {
     // Room upgrades, aliases and the client view of power levels: 0xC8-0xCF
     UPGRADE_STEPS(0xC8, Kind.PRIMARY),
     REMOTE_ALIASES(0xC9, Kind.PRIMARY),
-MERGED_LEVELS(0xCA, Kind.PRIMARY),
-LEVEL_WRITES(0xCB, Kind.PRIMARY),
-NOTICE_ROOMS(0xCC, Kind.REPLICATED),
-REPORTED_CHANGES(0xCD, Kind.PRIMARY),
+    MERGED_LEVELS(0xCA, Kind.PRIMARY),
+    LEVEL_WRITES(0xCB, Kind.PRIMARY),
+    NOTICE_ROOMS(0xCC, Kind.REPLICATED),
+    REPORTED_CHANGES(0xCD, Kind.PRIMARY),
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),

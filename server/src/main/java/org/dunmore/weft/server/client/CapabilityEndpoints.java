@@ -1,13 +1,13 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.core.auth.RoomVersion;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -33,12 +33,15 @@ final class CapabilityEndpoints {
         versions.putObject("unstable_features");
         router.addRoute("GET", "/_matrix/client/versions", _ -> Response.fromJson(versions));
         router.addRoute("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
-        String capabilities =
-                """
+        String capabilities = """
             {"capabilities":{"m.room_versions":{"default":"%s","available":{%s}},
             "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
             "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
-            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""".formatted(context.config().client().defaultRoomVersion().getIdentifier(), RoomVersion.listIdentifiers().stream().map(identifier -> '"' + identifier + "\":\"stable\"").collect(Collectors.joining(",")));
+            "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""".formatted(
+                        context.config().client().defaultRoomVersion().getIdentifier(),
+                        RoomVersion.listIdentifiers().stream()
+                                .map(identifier -> '"' + identifier + "\":\"stable\"")
+                                .collect(Collectors.joining(",")));
         routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(capabilities));
 
         routes.addRoute(

@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.server.client.room.ServerNotices;
-import org.dunmore.weft.server.client.levels.LevelEdits;
-import org.dunmore.weft.server.client.room.LostChangeNotifier;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -15,9 +12,11 @@ import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.client.room.Aliases;
 import org.dunmore.weft.server.client.room.CatchUpInterceptor;
 import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
+import org.dunmore.weft.server.client.room.LostChangeNotifier;
 import org.dunmore.weft.server.client.room.MembershipEndpoints;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.client.room.Profiles;
@@ -25,6 +24,7 @@ import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.server.client.room.SendEndpoints;
+import org.dunmore.weft.server.client.room.ServerNotices;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.search.UserSearch;
 import org.dunmore.weft.server.client.status.BanQueries;
@@ -75,7 +75,6 @@ public final class ClientApi {
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
         new MembershipEndpoints(routes, rooms, memberships, aliases).addRoutes();
-        
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
@@ -99,9 +98,14 @@ public final class ClientApi {
                         context, rooms, memberships, aliases, directory, accountData::copyRoomSettings),
                 this::getView);
         upgrades.addRoutes(routes);
-LevelEdits levelEdits = timeline.createLevelEdits(context.store());
-new SendEndpoints(routes, rooms, transactions, memberships, aliases, levelEdits, this::getView).addRoutes();
-new LostChangeNotifier(context, new ServerNotices(context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom), this::getView).startChecks();
+        LevelEdits levelEdits = timeline.createLevelEdits(context.store());
+        new SendEndpoints(routes, rooms, transactions, memberships, aliases, levelEdits, this::getView).addRoutes();
+        new LostChangeNotifier(
+                        context,
+                        new ServerNotices(
+                                context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom),
+                        this::getView)
+                .startChecks();
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();

@@ -1,20 +1,21 @@
 package org.dunmore.weft.server.client;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.node.ObjectNode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.dunmore.weft.core.event.EventTypes;
-import org.junit.jupiter.api.Test;
 import org.dunmore.weft.core.codec.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The power levels of a room with registers, as clients read and write them. Amal created it, and Bo is an administrator. */
 class ClientLevelsTest {
@@ -28,7 +29,10 @@ class ClientLevelsTest {
     private final ApiFixture east = federation.addServer("b.test");
     private final User amal = west.registerUser("amal");
     private final User bo = east.registerUser("bo");
-    private final String roomId = federation.createRoom(amal, "{'room_version':'org.dunmore.weft.2','name':'Water','power_level_content_override':{'users':{'@bo:b.test':100}}}", bo);
+    private final String roomId = federation.createRoom(
+            amal,
+            "{'room_version':'org.dunmore.weft.2','name':'Water','power_level_content_override':{'users':{'@bo:b.test':100}}}",
+            bo);
     private final String roomPath = "/rooms/" + roomId;
     private final String levelsPath = roomPath + "/state/m.room.power_levels";
 
@@ -38,9 +42,13 @@ class ClientLevelsTest {
         ObjectNode edited = editLevel(before, X, 50).put("x.note", "kept");
         String eventId = writeLevels(amal, edited).getString("event_id");
 
-        assertThat(west.getStateContent(roomId, EventTypes.POWER_LEVELS, "")).isEqualTo("{'x.note':'kept','users':{'@x:c.test':50}}");
-        JsonNode event = amal.get(roomPath + "/messages?dir=b&limit=1").assertOk().at("/chunk/0");
-        assertThat(event.get("content")).isEqualTo(edited.put(REVISION, eventId)).isEqualTo(readLevels(amal));
+        assertThat(west.getStateContent(roomId, EventTypes.POWER_LEVELS, ""))
+                .isEqualTo("{'x.note':'kept','users':{'@x:c.test':50}}");
+        JsonNode event =
+                amal.get(roomPath + "/messages?dir=b&limit=1").assertOk().at("/chunk/0");
+        assertThat(event.get("content"))
+                .isEqualTo(edited.put(REVISION, eventId))
+                .isEqualTo(readLevels(amal));
         assertThat(event.at("/unsigned/prev_content")).isEqualTo(before.without(REVISION));
     }
 
@@ -50,7 +58,8 @@ class ClientLevelsTest {
         setLevel(amal, Z, 50);
         federation.exchangeEvents();
         ObjectNode stale = keepsRevision ? readLevels(bo) : readLevels(bo).without(REVISION);
-        writeLevels(amal, editLevel(editLevel(readLevels(amal), X, 50), Z, null).put("ban", 75)).assertOk();
+        writeLevels(amal, editLevel(editLevel(readLevels(amal), X, 50), Z, null).put("ban", 75))
+                .assertOk();
         federation.exchangeEvents();
         if (restartsServer) {
             east.restartServer();
@@ -69,7 +78,8 @@ class ClientLevelsTest {
         setLevel(amal, X, 50);
         federation.exchangeEvents();
         ObjectNode content = client.syncLevels().withObjectProperty("content");
-        writeLevels(bo, editLevel(editLevel(keepsRevision ? content : content.without(REVISION), X, null), Y, 25)).assertOk();
+        writeLevels(bo, editLevel(editLevel(keepsRevision ? content : content.without(REVISION), X, null), Y, 25))
+                .assertOk();
         assertLevels(bo, Map.of(Y, 25));
     }
 
@@ -92,7 +102,16 @@ class ClientLevelsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'users':{'@bo:b.test':'100'}}", "{'users':{'@bo:b.test':null}}", "{'users':[]}", "{'ban':1.5}", "{'ban':9007199254740992}", "{'users':{'bo':1}}", "{'users':{'@amal:a.test':0}}"})
+    @ValueSource(
+            strings = {
+                "{'users':{'@bo:b.test':'100'}}",
+                "{'users':{'@bo:b.test':null}}",
+                "{'users':[]}",
+                "{'ban':1.5}",
+                "{'ban':9007199254740992}",
+                "{'users':{'bo':1}}",
+                "{'users':{'@amal:a.test':0}}"
+            })
     void malformedDocumentChangesNothing(String content) {
         ObjectNode before = readLevels(amal);
         amal.put(levelsPath, content).assertError(403, "M_FORBIDDEN");
@@ -109,18 +128,22 @@ class ClientLevelsTest {
 
         JsonNode merged = readLevelsEvent(amal);
         String eventId = merged.get("event_id").stringValue();
-        assertThat(merged.at("/unsigned/org.dunmore.weft.synthetic").booleanValue()).isTrue();
+        assertThat(merged.at("/unsigned/org.dunmore.weft.synthetic").booleanValue())
+                .isTrue();
         assertLevels(amal, Map.of(X, 50, Y, 25));
         assertThat(bo.get(roomPath + "/event/" + eventId).assertOk()).isEqualTo(merged);
-        assertThat(bo.get(roomPath + "/context/" + eventId).assertOk().get("event")).isEqualTo(merged);
+        assertThat(bo.get(roomPath + "/context/" + eventId).assertOk().get("event"))
+                .isEqualTo(merged);
         assertThat(bo.get(roomPath + "/state").assertOk()).contains(merged);
-        assertThat(amal.get(roomPath + "/context/" + messageId).assertOk().get("state")).contains(merged);
+        assertThat(amal.get(roomPath + "/context/" + messageId).assertOk().get("state"))
+                .contains(merged);
         west.registerUser("stranger").get(roomPath + "/event/" + eventId).assertError(404, "M_NOT_FOUND");
 
         setLevel(bo, Y, null);
         federation.exchangeEvents();
         west.restartServer();
-        writeLevels(amal, editLevel(merged.withObjectProperty("content"), Z, 10)).assertOk();
+        writeLevels(amal, editLevel(merged.withObjectProperty("content"), Z, 10))
+                .assertOk();
         assertLevels(amal, Map.of(X, 50, Z, 10));
         assertThat(amal.get(roomPath + "/event/" + eventId).assertOk()).isEqualTo(merged);
     }
@@ -130,7 +153,9 @@ class ClientLevelsTest {
     void syncingClientsHoldTheCurrentLevelsAfterRandomMerges(int seed) {
         Random random = new Random(seed);
         List<String> queries = List.of("", "&use_state_after=true");
-        List<LevelsClient> clients = Stream.of(amal, bo).flatMap(user -> queries.stream().map(query -> new LevelsClient(user, query))).toList();
+        List<LevelsClient> clients = Stream.of(amal, bo)
+                .flatMap(user -> queries.stream().map(query -> new LevelsClient(user, query)))
+                .toList();
         for (int step = 0; step < 200; step++) {
             User user = random.nextBoolean() ? amal : bo;
             switch (random.nextInt(8)) {
@@ -138,10 +163,18 @@ class ClientLevelsTest {
                 case 1 -> east.pullFrom(west, roomId);
                 case 2 -> setLevel(amal, bo.id, random.nextInt(3) == 0 ? 0 : 100);
                 case 3 -> user.sendText(roomId, "text").assertOk();
-                case 4, 5 -> writeLevels(user, editLevel(readLevels(user), List.of(X, Y, Z).get(random.nextInt(3)), random.nextInt(3) * 25));
+                case 4, 5 ->
+                    writeLevels(
+                            user,
+                            editLevel(
+                                    readLevels(user), List.of(X, Y, Z).get(random.nextInt(3)), random.nextInt(3) * 25));
                 default -> {
-                    LevelsClient client = random.nextInt(4) == 0 ? new LevelsClient(user, queries.get(random.nextInt(2))) : clients.get(random.nextInt(clients.size()));
-                    assertThat(client.syncLevels().get("content")).as("step %d", step).isEqualTo(readLevels(client.user));
+                    LevelsClient client = random.nextInt(4) == 0
+                            ? new LevelsClient(user, queries.get(random.nextInt(2)))
+                            : clients.get(random.nextInt(clients.size()));
+                    assertThat(client.syncLevels().get("content"))
+                            .as("step %d", step)
+                            .isEqualTo(readLevels(client.user));
                 }
             }
         }
@@ -155,8 +188,13 @@ class ClientLevelsTest {
         bo.changeMembership(roomId, "ban", Y).assertOk();
         federation.healSplit();
 
-        federation.awaitAssertions(() -> assertThat(listNotices(bo)).singleElement().asString()
-                .contains("\"Water\"", "Your change of the power levels (@x:c.test to 50) was canceled", "Your ban of @y:c.test was canceled"));
+        federation.awaitAssertions(() -> assertThat(listNotices(bo))
+                .singleElement()
+                .asString()
+                .contains(
+                        "\"Water\"",
+                        "Your change of the power levels (@x:c.test to 50) was canceled",
+                        "Your ban of @y:c.test was canceled"));
         east.restartServer();
         federation.runBackgroundWork();
         assertThat(listNotices(bo)).hasSize(1);
@@ -171,12 +209,16 @@ class ClientLevelsTest {
         federation.runBackgroundWork();
         federation.healSplit();
 
-        federation.awaitAssertions(() -> assertThat(listNotices(amal)).singleElement().asString().contains("(@x:c.test to 50) was overridden"));
+        federation.awaitAssertions(() ->
+                assertThat(listNotices(amal)).singleElement().asString().contains("(@x:c.test to 50) was overridden"));
         assertThat(listNotices(bo)).isEmpty();
     }
 
     private static List<String> listNotices(User user) {
-        return user.get("/sync").assertOk().at("/rooms/join").valueStream()
+        return user.get("/sync")
+                .assertOk()
+                .at("/rooms/join")
+                .valueStream()
                 .filter(room -> room.get("account_data").findValue("m.server_notice") != null)
                 .flatMap(room -> room.get("timeline").findValuesAsString("body").stream())
                 .toList();
@@ -205,7 +247,8 @@ class ClientLevelsTest {
     }
 
     private void assertLevels(User reader, Map<String, Integer> expectedLevels) {
-        assertThat(readLevels(reader).withObjectProperty("users").without(List.of(amal.id, bo.id))).isEqualTo(Json.MAPPER.valueToTree(expectedLevels));
+        assertThat(readLevels(reader).withObjectProperty("users").without(List.of(amal.id, bo.id)))
+                .isEqualTo(Json.MAPPER.valueToTree(expectedLevels));
     }
 
     /** Applies the power levels events of each sync response in the order of the specification. */
@@ -230,7 +273,11 @@ class ClientLevelsTest {
                     return levelsEvent;
                 }
                 for (String section : room.has("state_after") ? List.of("state_after") : List.of("state", "timeline")) {
-                    room.get(section).get("events").valueStream().filter(event -> event.get("type").stringValue().equals(EventTypes.POWER_LEVELS)).forEach(event -> levelsEvent = event);
+                    room.get(section)
+                            .get("events")
+                            .valueStream()
+                            .filter(event -> event.get("type").stringValue().equals(EventTypes.POWER_LEVELS))
+                            .forEach(event -> levelsEvent = event);
                 }
             }
         }

@@ -1,14 +1,15 @@
 package org.dunmore.weft.server.client.levels;
 
-import org.dunmore.weft.core.auth.PowerLevels;
-import java.util.Objects;
-import java.util.Map;
-import org.dunmore.weft.server.client.common.LruMap;
 import java.util.List;
-import org.dunmore.weft.core.state.StateGraph;
+import java.util.Map;
+import java.util.Objects;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.server.client.common.LruMap;
 import org.jspecify.annotations.Nullable;
+
 /** The states whose power levels each device was last sent. It is a cache, and covers only users who may change the levels. */
 public final class DeliveredLevels {
     private static final int MAX_DELIVERIES = 16_384;
@@ -47,7 +48,8 @@ public final class DeliveredLevels {
         if (delivery == null) {
             return List.of();
         }
-        return delivery.previousFrontier != StateGraph.EMPTY_FRONTIER && delivery.sinceHash == sinceHashes.getOrDefault(tokenHash, 0)
+        return delivery.previousFrontier != StateGraph.EMPTY_FRONTIER
+                        && delivery.sinceHash == sinceHashes.getOrDefault(tokenHash, 0)
                 ? List.of(delivery.frontier, delivery.previousFrontier)
                 : List.of(delivery.frontier);
     }

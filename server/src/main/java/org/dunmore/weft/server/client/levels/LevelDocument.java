@@ -1,21 +1,21 @@
 package org.dunmore.weft.server.client.levels;
 
-import org.dunmore.weft.core.state.LevelEntry;
-import org.dunmore.weft.server.client.common.JsonFields;
-import java.util.TreeMap;
-import org.dunmore.weft.core.auth.RoomVersion;
-import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.LevelEntry;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,11 +27,25 @@ public record LevelDocument(Map<Entry, Long> levels) {
 
     static final String NOTIFICATIONS = "notifications";
 
-/** The property that names the served event, so that a client's edit of the content names its base. */
-static final String REVISION = "org.dunmore.weft.revision";
+    /** The property that names the served event, so that a client's edit of the content names its base. */
+    static final String REVISION = "org.dunmore.weft.revision";
 
-private static final List<String> SECTIONS = List.of(USERS, EVENTS, NOTIFICATIONS);
-private static final Map<String, Long> PROPERTY_DEFAULTS = new TreeMap<>(Map.of("users_default", 0L, "events_default", 0L, "state_default", 50L, "ban", 50L, "kick", 50L, "redact", 50L, "invite", 0L));
+    private static final List<String> SECTIONS = List.of(USERS, EVENTS, NOTIFICATIONS);
+    private static final Map<String, Long> PROPERTY_DEFAULTS = new TreeMap<>(Map.of(
+            "users_default",
+            0L,
+            "events_default",
+            0L,
+            "state_default",
+            50L,
+            "ban",
+            50L,
+            "kick",
+            50L,
+            "redact",
+            50L,
+            "invite",
+            0L));
 
     /** {@code section} is empty for a top-level property. */
     public record Entry(String section, String name) {}
@@ -54,54 +68,70 @@ private static final Map<String, Long> PROPERTY_DEFAULTS = new TreeMap<>(Map.of(
     /** Returns the content for all levels of {@code state}, without the creators. */
     public static ObjectNode readContent(Room room, RoomState state) {
         StateEvent event = state.get(EventTypes.POWER_LEVELS, "");
-        if (event == null) { return JsonFields.createObject(); }
-ObjectNode content = Contents.parseContent(room.getEvent(event.getPosition()).getBody());
-return storesDeltas(room) ? expandContent(content, state) : content;
-}
+        if (event == null) {
+            return JsonFields.createObject();
+        }
+        ObjectNode content =
+                Contents.parseContent(room.getEvent(event.getPosition()).getBody());
+        return storesDeltas(room) ? expandContent(content, state) : content;
+    }
 
-/** Returns whether the room's power levels events list only what they change. */
-public static boolean storesDeltas(Room room) { return room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2; }
+    /** Returns whether the room's power levels events list only what they change. */
+    public static boolean storesDeltas(Room room) {
+        return room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2;
+    }
 
-/** Replaces the entries of the delta {@code content} with all levels of {@code state}. */
-public static ObjectNode expandContent(ObjectNode content, RoomState state) {
-removeEntries(content).putObject(USERS);
-content.putObject(EVENTS);
-for (LevelEntry entry : state.listLevelEntries()) {
-if (entry.level() != null) { openSection(content, entry.section()).put(entry.name(), entry.level()); }
-}
-return content;
-}
+    /** Replaces the entries of the delta {@code content} with all levels of {@code state}. */
+    public static ObjectNode expandContent(ObjectNode content, RoomState state) {
+        removeEntries(content).putObject(USERS);
+        content.putObject(EVENTS);
+        for (LevelEntry entry : state.listLevelEntries()) {
+            if (entry.level() != null) {
+                openSection(content, entry.section()).put(entry.name(), entry.level());
+            }
+        }
+        return content;
+    }
 
-/** Returns the content of an event that changes the current levels of {@code room} to those of {@code content}. */
-public static ObjectNode encodeChange(Room room, ObjectNode content) {
-return storesDeltas(room) ? createDelta(content, readLevels(room, room.getCurrentFrontier()).listDifferences(parseContent(content))) : content;
-}
+    /** Returns the content of an event that changes the current levels of {@code room} to those of {@code content}. */
+    public static ObjectNode encodeChange(Room room, ObjectNode content) {
+        return storesDeltas(room)
+                ? createDelta(
+                        content, readLevels(room, room.getCurrentFrontier()).listDifferences(parseContent(content)))
+                : content;
+    }
 
-/** Returns a copy of {@code content} whose only entries are {@code entries}, with null for those that it lacks. */
-static ObjectNode createDelta(ObjectNode content, List<Entry> entries) {
-LevelDocument document = parseContent(content);
-ObjectNode delta = removeEntries(content.deepCopy());
-entries.forEach(entry -> openSection(delta, entry.section()).put(entry.name(), document.findLevel(entry)));
-return delta;
-}
+    /** Returns a copy of {@code content} whose only entries are {@code entries}, with null for those that it lacks. */
+    static ObjectNode createDelta(ObjectNode content, List<Entry> entries) {
+        LevelDocument document = parseContent(content);
+        ObjectNode delta = removeEntries(content.deepCopy());
+        entries.forEach(entry -> openSection(delta, entry.section()).put(entry.name(), document.findLevel(entry)));
+        return delta;
+    }
 
-/** Returns the name of a section of {@code content} that is no object of integers, or of a property that is no integer. */
-static Optional<String> findMalformedProperty(ObjectNode content) {
-return Stream.concat(
-PROPERTY_DEFAULTS.keySet().stream().filter(name -> !isLevel(content.path(name))),
-SECTIONS.stream().filter(name -> !content.path(name).isObject() || !content.path(name).valueStream().allMatch(LevelDocument::isLevel)))
-.filter(content::has).findFirst();
-}
+    /** Returns the name of a section of {@code content} that is no object of integers, or of a property that is no integer. */
+    static Optional<String> findMalformedProperty(ObjectNode content) {
+        return Stream.concat(
+                        PROPERTY_DEFAULTS.keySet().stream().filter(name -> !isLevel(content.path(name))),
+                        SECTIONS.stream()
+                                .filter(name -> !content.path(name).isObject()
+                                        || !content.path(name).valueStream().allMatch(LevelDocument::isLevel)))
+                .filter(content::has)
+                .findFirst();
+    }
 
-private static boolean isLevel(JsonNode value) { return value.isInt() || value.isLong(); }
+    private static boolean isLevel(JsonNode value) {
+        return value.isInt() || value.isLong();
+    }
 
-private static ObjectNode removeEntries(ObjectNode content) {
-content.remove(REVISION);
-return content.remove(SECTIONS).remove(PROPERTY_DEFAULTS.keySet());
-}
+    private static ObjectNode removeEntries(ObjectNode content) {
+        content.remove(REVISION);
+        return content.remove(SECTIONS).remove(PROPERTY_DEFAULTS.keySet());
+    }
 
-private static ObjectNode openSection(ObjectNode content, String section) { return section.isEmpty() ? content : content.withObjectProperty(section); }
-
+    private static ObjectNode openSection(ObjectNode content, String section) {
+        return section.isEmpty() ? content : content.withObjectProperty(section);
+    }
 
     public static LevelDocument readLevels(Room room, int frontier) {
         return parseContent(readContent(room, room.getState(frontier)));
@@ -120,15 +150,17 @@ private static ObjectNode openSection(ObjectNode content, String section) { retu
     }
 
     /** Like {@link #listDifferences}, but an absent property equals its default: some clients add or omit those. */
-List<Entry> listEdits(LevelDocument edited) { return addDefaults().listDifferences(edited.addDefaults()); }
+    List<Entry> listEdits(LevelDocument edited) {
+        return addDefaults().listDifferences(edited.addDefaults());
+    }
 
-private LevelDocument addDefaults() {
-Map<Entry, Long> allLevels = new LinkedHashMap<>(levels);
-PROPERTY_DEFAULTS.forEach((name, level) -> allLevels.putIfAbsent(new Entry("", name), level));
-return new LevelDocument(allLevels);
-}
+    private LevelDocument addDefaults() {
+        Map<Entry, Long> allLevels = new LinkedHashMap<>(levels);
+        PROPERTY_DEFAULTS.forEach((name, level) -> allLevels.putIfAbsent(new Entry("", name), level));
+        return new LevelDocument(allLevels);
+    }
 
-/** Sets {@code entry} in {@code content} to its level in this document, or removes it if it has none. */
+    /** Sets {@code entry} in {@code content} to its level in this document, or removes it if it has none. */
     public void copyEntry(Entry entry, ObjectNode content) {
         ObjectNode section = openSection(content, entry.section());
         Long level = findLevel(entry);

@@ -1,27 +1,28 @@
 package org.dunmore.weft.server.client.levels;
 
-import java.util.stream.Stream;
-import org.dunmore.weft.core.store.KeyValueStore;
 import java.util.ArrayList;
-import org.dunmore.weft.core.state.StateEvent;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.server.client.common.JsonFields;
 import java.util.Comparator;
-import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.server.http.MatrixException;
 import java.util.HashSet;
-import org.dunmore.weft.server.client.common.JsonTable;
-import org.dunmore.weft.core.event.EventId;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
-import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.server.client.account.Session;
-import org.dunmore.weft.core.graph.Room;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.event.EventTypes;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Turns a client's power levels document into a delta: its difference from the <em>base</em>, the document that the client edited.
  * A change that the client never saw is in neither, and so stays (docs/client-api.md).
@@ -42,7 +43,8 @@ public final class LevelEdits {
     }
 
     /** Passes the event content for {@code content}, a document without the creators, to {@code eventAuthor}. */
-    public StoredEvent writeDocument(Room room, Session session, ObjectNode content, Function<ObjectNode, StoredEvent> eventAuthor) {
+    public StoredEvent writeDocument(
+            Room room, Session session, ObjectNode content, Function<ObjectNode, StoredEvent> eventAuthor) {
         if (!LevelDocument.storesDeltas(room)) {
             return eventAuthor.apply(content);
         }
@@ -50,16 +52,25 @@ public final class LevelEdits {
             throw MatrixException.createForbiddenError("each power level in " + name + " must be an integer");
         });
         LevelDocument document = LevelDocument.parseContent(content);
-        Set<LevelDocument.Entry> changes = new HashSet<>(LevelDocument.readLevels(room, room.getCurrentFrontier()).listDifferences(document));
+        Set<LevelDocument.Entry> changes = new HashSet<>(
+                LevelDocument.readLevels(room, room.getCurrentFrontier()).listDifferences(document));
         // A client that applies a redaction to the event drops this section.
-        changes.removeIf(entry -> entry.section().equals(LevelDocument.NOTIFICATIONS) && !content.has(LevelDocument.NOTIFICATIONS));
+        changes.removeIf(entry ->
+                entry.section().equals(LevelDocument.NOTIFICATIONS) && !content.has(LevelDocument.NOTIFICATIONS));
         List<LevelDocument.Entry> edits = listBases(room, session, content).stream()
                 .map(base -> base.listEdits(document))
                 .filter(candidate -> candidate.stream().anyMatch(changes::contains))
                 .min(Comparator.comparingInt(List::size))
                 .orElse(List.of());
-        StoredEvent event = eventAuthor.apply(LevelDocument.createDelta(content, edits.stream().filter(changes::contains).toList()));
-        lastWrites.put(JsonFields.createObject().put("event_id", event.getId().toString()).set("content", content), room.getId().toString(), session.userId(), session.deviceId());
+        StoredEvent event = eventAuthor.apply(LevelDocument.createDelta(
+                content, edits.stream().filter(changes::contains).toList()));
+        lastWrites.put(
+                JsonFields.createObject()
+                        .put("event_id", event.getId().toString())
+                        .set("content", content),
+                room.getId().toString(),
+                session.userId(),
+                session.deviceId());
         return event;
     }
 
@@ -71,7 +82,8 @@ public final class LevelEdits {
         LevelDocument namedBase = findRevision(room, revision.stringValue(""));
         if (namedBase != null) {
             bases.add(namedBase);
-            if (lastWrite != null && lastWrite.path("content").path(LevelDocument.REVISION).equals(revision)) {
+            if (lastWrite != null
+                    && lastWrite.path("content").path(LevelDocument.REVISION).equals(revision)) {
                 bases.addFirst(LevelDocument.parseContent(lastWrite.path("content")));
             }
             return bases;
@@ -80,7 +92,10 @@ public final class LevelEdits {
         if (lastWrite != null && (frontiers.isEmpty() || !includesWrite(room, frontiers.getLast(), lastWrite))) {
             bases.add(LevelDocument.parseContent(lastWrite.path("content")));
         }
-        (frontiers.isEmpty() ? listRecentFrontiers(room) : frontiers).stream().filter(frontier -> lastWrite == null || includesWrite(room, frontier, lastWrite)).forEach(frontier -> bases.add(LevelDocument.readLevels(room, frontier)));
+        (frontiers.isEmpty() ? listRecentFrontiers(room) : frontiers)
+                .stream()
+                        .filter(frontier -> lastWrite == null || includesWrite(room, frontier, lastWrite))
+                        .forEach(frontier -> bases.add(LevelDocument.readLevels(room, frontier)));
         return bases;
     }
 
@@ -100,18 +115,24 @@ public final class LevelEdits {
     }
 
     private static boolean includesWrite(Room room, int frontier, ObjectNode write) {
-        StateEvent event = findLevelsEvent(room, EventId.parse(write.get("event_id").stringValue()));
+        StateEvent event =
+                findLevelsEvent(room, EventId.parse(write.get("event_id").stringValue()));
         return event == null || room.getStateGraph().includesEvent(frontier, event);
     }
 
     private static @Nullable StateEvent findLevelsEvent(Room room, EventId eventId) {
         int position = room.findPosition(eventId);
-        StateEvent event = position < 0 ? null : room.getState(room.getEvent(position).getFrontierAfter()).get(EventTypes.POWER_LEVELS, "");
+        StateEvent event = position < 0
+                ? null
+                : room.getState(room.getEvent(position).getFrontierAfter()).get(EventTypes.POWER_LEVELS, "");
         return event != null && event.getPosition() == position ? event : null;
     }
 
     private static List<Integer> listRecentFrontiers(Room room) {
         List<StateEvent> events = room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "");
-        return Stream.concat(Stream.of(room.getCurrentFrontier()), events.reversed().stream().limit(MAX_GUESSED_BASES).map(StateEvent::getFrontierAfter)).toList();
+        return Stream.concat(
+                        Stream.of(room.getCurrentFrontier()),
+                        events.reversed().stream().limit(MAX_GUESSED_BASES).map(StateEvent::getFrontierAfter))
+                .toList();
     }
 }

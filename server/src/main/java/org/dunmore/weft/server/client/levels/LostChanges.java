@@ -1,27 +1,28 @@
 package org.dunmore.weft.server.client.levels;
 
-import org.dunmore.weft.core.state.LevelEntry;
-import java.util.TreeSet;
-import org.dunmore.weft.core.state.RoomState;
-import org.dunmore.weft.core.state.StateGraph;
 import java.util.ArrayList;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.auth.Membership;
-import java.util.stream.IntStream;
-import java.util.function.Consumer;
-import org.dunmore.weft.core.event.Identifiers;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Map;
 import java.util.Comparator;
 import java.util.HashMap;
-import org.dunmore.weft.core.view.Contents;
 import java.util.List;
-import org.dunmore.weft.core.graph.Room;
-import java.util.stream.Collectors;
-import org.dunmore.weft.core.event.EventTypes;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.LevelEntry;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.view.Contents;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Finds and describes the state changes of local users that a merge has left without effect. */
 public final class LostChanges {
     private static final int MAX_DESCRIBED_ENTRIES = 5;
@@ -54,19 +55,24 @@ public final class LostChanges {
             }
         }
         StateGraph graph = room.getStateGraph();
-        IntStream.range(olderEventCount, graph.getCommittedEventCount()).mapToObj(graph::getEvent).forEach(collector);
+        IntStream.range(olderEventCount, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .forEach(collector);
         return List.copyOf(events);
     }
 
     /** Returns a sentence about what {@code event} has lost, or null if it has its effect or a later event has replaced it. */
     public @Nullable String describeLoss(StateEvent event) {
-        String change = MergedLevels.isLevelsKey(event.getType(), event.getStateKey()) ? describeLostEntries(event) : describeLostEvent(event);
+        String change = MergedLevels.isLevelsKey(event.getType(), event.getStateKey())
+                ? describeLostEntries(event)
+                : describeLostEvent(event);
         if (change == null) {
             return null;
         }
-        return "Your " + change + (state.isCanceled(event)
-                ? " was canceled: a change that was made at the same time does not permit it."
-                : " was overridden by a different change that was made at the same time.");
+        return "Your " + change
+                + (state.isCanceled(event)
+                        ? " was canceled: a change that was made at the same time does not permit it."
+                        : " was overridden by a different change that was made at the same time.");
     }
 
     private @Nullable String describeLostEvent(StateEvent event) {
@@ -114,19 +120,29 @@ public final class LostChanges {
             return null;
         }
         Map<LevelDocument.Entry, LevelEntry> winners = new HashMap<>();
-        state.listLevelEntries().forEach(entry -> winners.put(new LevelDocument.Entry(entry.section(), entry.name()), entry));
+        state.listLevelEntries()
+                .forEach(entry -> winners.put(new LevelDocument.Entry(entry.section(), entry.name()), entry));
         LevelDocument after = LevelDocument.readLevels(room, event.getFrontierAfter());
         List<String> descriptions = new ArrayList<>();
-        for (LevelDocument.Entry entry : LevelDocument.readLevels(room, event.getFrontierBefore()).listDifferences(after)) {
+        for (LevelDocument.Entry entry :
+                LevelDocument.readLevels(room, event.getFrontierBefore()).listDifferences(after)) {
             LevelEntry winner = winners.get(entry);
             Long level = after.findLevel(entry);
-            if (winner == null ? level != null : (!Objects.equals(level, winner.level()) && (state.isCanceled(event) || !isReplacedBy(event, winner.winner())))) {
+            if (winner == null
+                    ? level != null
+                    : (!Objects.equals(level, winner.level())
+                            && (state.isCanceled(event) || !isReplacedBy(event, winner.winner())))) {
                 descriptions.add(entry.name() + " to " + (level == null ? "the default" : level));
             }
         }
         return descriptions.isEmpty()
                 ? null
-                : descriptions.stream().limit(MAX_DESCRIBED_ENTRIES).collect(Collectors.joining(", ", "change of the power levels (", descriptions.size() > MAX_DESCRIBED_ENTRIES ? ", and more)" : ")"));
+                : descriptions.stream()
+                        .limit(MAX_DESCRIBED_ENTRIES)
+                        .collect(Collectors.joining(
+                                ", ",
+                                "change of the power levels (",
+                                descriptions.size() > MAX_DESCRIBED_ENTRIES ? ", and more)" : ")"));
     }
 
     private boolean isReplacedBy(StateEvent event, @Nullable StateEvent winner) {

@@ -1,23 +1,24 @@
 package org.dunmore.weft.server.client.levels;
 
-import org.dunmore.weft.core.state.LevelEntry;
-import java.util.stream.Stream;
-import org.dunmore.weft.core.state.RoomState;
-import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.core.state.StateEvent;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import org.dunmore.weft.core.store.Table;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.LevelEntry;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
-import org.dunmore.weft.core.event.EventId;
-import tools.jackson.databind.node.ArrayNode;
-import org.dunmore.weft.core.graph.Room;
-import java.util.stream.Collectors;
 import org.dunmore.weft.server.storage.CommitGate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.event.EventTypes;
+
 /** The synthetic power levels events, which stand for levels that a merge has produced and that no stored event has. */
 public final class MergedLevels {
     private static final int MAX_EVENTS_PER_ROOM = 64;
@@ -27,7 +28,7 @@ public final class MergedLevels {
 
     private final CommitGate commitGate;
 
-    /** @param lastEventId the power levels event of the merged state, which gives the sender and the timestamp */
+    /** {@code lastEventId} names the power levels event of the merged state, which gives the sender and the timestamp */
     public record MergedEvent(EventId id, EventId lastEventId, ObjectNode content) {}
 
     public MergedLevels(KeyValueStore store, CommitGate commitGate) {
@@ -51,15 +52,21 @@ public final class MergedLevels {
     }
 
     /** Returns the event for the levels of {@code state}, and stores it for {@link #findEvent}. {@code idFunction} hashes its seed. */
-    public MergedEvent createEvent(Room room, RoomState state, StateEvent lastEvent, Function<String, EventId> idFunction) {
-        String seed = Stream.concat(Stream.of(lastEvent), state.listLevelEntries().stream().map(LevelEntry::winner))
+    public MergedEvent createEvent(
+            Room room, RoomState state, StateEvent lastEvent, Function<String, EventId> idFunction) {
+        String seed = Stream.concat(
+                        Stream.of(lastEvent), state.listLevelEntries().stream().map(LevelEntry::winner))
                 .map(StateEvent::getId)
                 .distinct()
                 .sorted()
                 .map(EventId::toString)
                 .collect(Collectors.joining());
-        MergedEvent event = new MergedEvent(idFunction.apply(seed), lastEvent.getId(), LevelDocument.expandContent(JsonFields.createObject(), state));
-        if (commitGate.isStorageAvailable() && !table.contains(room.getId().toString(), event.id().toString())) {
+        MergedEvent event = new MergedEvent(
+                idFunction.apply(seed),
+                lastEvent.getId(),
+                LevelDocument.expandContent(JsonFields.createObject(), state));
+        if (commitGate.isStorageAvailable()
+                && !table.contains(room.getId().toString(), event.id().toString())) {
             storeEvent(room.getId().toString(), event);
         }
         return event;
@@ -67,11 +74,19 @@ public final class MergedLevels {
 
     public @Nullable MergedEvent findEvent(Room room, EventId id) {
         ObjectNode row = table.find(room.getId().toString(), id.toString());
-        return row == null ? null : new MergedEvent(id, EventId.parse(row.get("last_event_id").stringValue()), row.withObjectProperty("content"));
+        return row == null
+                ? null
+                : new MergedEvent(
+                        id, EventId.parse(row.get("last_event_id").stringValue()), row.withObjectProperty("content"));
     }
 
     private void storeEvent(String roomId, MergedEvent event) {
-        table.put(JsonFields.createObject().put("last_event_id", event.lastEventId().toString()).set("content", event.content()), roomId, event.id().toString());
+        table.put(
+                JsonFields.createObject()
+                        .put("last_event_id", event.lastEventId().toString())
+                        .set("content", event.content()),
+                roomId,
+                event.id().toString());
         ObjectNode index = Objects.requireNonNullElseGet(table.find(roomId), JsonFields::createObject);
         ArrayNode eventIds = index.withArrayProperty("event_ids").add(event.id().toString());
         if (eventIds.size() > MAX_EVENTS_PER_ROOM) {

@@ -1,33 +1,34 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.state.StateGraph;
-import org.dunmore.weft.server.client.common.SlicedLoop;
 import java.util.ArrayList;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.server.ServerContext;
-import org.slf4j.Logger;
-import java.util.function.Function;
-import org.dunmore.weft.core.store.Table;
-import java.util.Objects;
-import java.util.Map;
-import org.dunmore.weft.server.client.common.JsonFields;
-import java.util.concurrent.TimeUnit;
 import java.util.HashMap;
-import org.dunmore.weft.server.client.levels.LostChanges;
-import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.server.client.common.JsonTable;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import tools.jackson.databind.node.ArrayNode;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.client.levels.LevelDocument;
-import java.util.LinkedHashSet;
-import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.server.client.levels.LostChanges;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
-import java.util.Set;
+
 /** Sends a local user one server notice for the state changes of that user that a merge has left without effect. */
 public final class LostChangeNotifier {
     private static final Logger LOG = LoggerFactory.getLogger(LostChangeNotifier.class);
@@ -67,7 +68,9 @@ public final class LostChangeNotifier {
     /** Also reports the cancellations that the previous run has stored but not reported. */
     public void startChecks() {
         context.rooms().addAppendListener(this::handleAppend);
-        List<Room> rooms = context.rooms().getRooms().stream().filter(LevelDocument::storesDeltas).toList();
+        List<Room> rooms = context.rooms().getRooms().stream()
+                .filter(LevelDocument::storesDeltas)
+                .toList();
         rooms.forEach(room -> {
             checkpoints.put(room.getId(), new Checkpoint(room));
             scheduledRoomIds.add(room.getId());
@@ -85,7 +88,11 @@ public final class LostChangeNotifier {
 
     private void scheduleCheck(RoomId roomId, int postponementCount, boolean isFirstCheck) {
         // The offset spreads the checks of many rooms.
-        var _ = context.eventLoop().schedule(() -> checkRoom(roomId, postponementCount, isFirstCheck), CHECK_DELAY_MILLIS + scheduledRoomIds.size(), TimeUnit.MILLISECONDS);
+        var _ = context.eventLoop()
+                .schedule(
+                        () -> checkRoom(roomId, postponementCount, isFirstCheck),
+                        CHECK_DELAY_MILLIS + scheduledRoomIds.size(),
+                        TimeUnit.MILLISECONDS);
     }
 
     private void checkRoom(RoomId roomId, int postponementCount, boolean isFirstCheck) {
@@ -93,49 +100,70 @@ public final class LostChangeNotifier {
         if (room == null) {
             scheduledRoomIds.remove(roomId);
         } else if (!context.commitGate().isStorageAvailable()
-                || (postponementCount < MAX_POSTPONEMENTS && (context.gateway().hasPendingEvents(roomId) || context.gateway().getRecovery().isRecovering(roomId)))) {
+                || (postponementCount < MAX_POSTPONEMENTS
+                        && (context.gateway().hasPendingEvents(roomId)
+                                || context.gateway().getRecovery().isRecovering(roomId)))) {
             scheduleCheck(roomId, postponementCount + 1, isFirstCheck);
         } else {
-            var _ = CompletableFuture.completedFuture(room).thenCompose(_ -> reportLosses(room, isFirstCheck)).whenComplete((_, failure) -> {
-                if (failure != null) {
-                    LOG.error("cannot report the canceled changes of {}", roomId, failure);
-                }
-                scheduledRoomIds.remove(roomId);
-                handleAppend(room);
-            });
+            var _ = CompletableFuture.completedFuture(room)
+                    .thenCompose(_ -> reportLosses(room, isFirstCheck))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            LOG.error("cannot report the canceled changes of {}", roomId, failure);
+                        }
+                        scheduledRoomIds.remove(roomId);
+                        handleAppend(room);
+                    });
         }
     }
 
     private CompletableFuture<Void> reportLosses(Room room, boolean isFirstCheck) {
-        Checkpoint older = Objects.requireNonNullElse(checkpoints.put(room.getId(), new Checkpoint(room)), Checkpoint.EMPTY);
+        Checkpoint older =
+                Objects.requireNonNullElse(checkpoints.put(room.getId(), new Checkpoint(room)), Checkpoint.EMPTY);
         LostChanges changes = new LostChanges(room);
-        Set<StateEvent> candidates = new LinkedHashSet<>(changes.listCandidates(context.serverName(), older.frontier, older.eventCount));
+        Set<StateEvent> candidates =
+                new LinkedHashSet<>(changes.listCandidates(context.serverName(), older.frontier, older.eventCount));
         if (isFirstCheck) {
-            candidates.addAll(changes.listCandidates(context.serverName(), StateGraph.EMPTY_FRONTIER, Integer.MAX_VALUE));
+            candidates.addAll(
+                    changes.listCandidates(context.serverName(), StateGraph.EMPTY_FRONTIER, Integer.MAX_VALUE));
         }
         Map<String, List<Loss>> lossesByUser = new LinkedHashMap<>();
         return SlicedLoop.runSteps(context, candidates, event -> {
                     String description = changes.describeLoss(event);
-                    if (description != null && !reportedEvents.contains(event.getId().toString())) {
-                        lossesByUser.computeIfAbsent(event.getSender(), _ -> new ArrayList<>()).add(new Loss(event, description));
+                    if (description != null
+                            && !reportedEvents.contains(event.getId().toString())) {
+                        lossesByUser
+                                .computeIfAbsent(event.getSender(), _ -> new ArrayList<>())
+                                .add(new Loss(event, description));
                     }
                     return CompletableFuture.completedFuture(null);
                 })
-                .thenCompose(_ -> SlicedLoop.runSteps(context, lossesByUser.entrySet(), entry -> notices.sendNotice(entry.getKey(), createNotice(room, entry.getValue()))
-                        .thenRun(() -> entry.getValue().forEach(loss -> reportedEvents.put(JsonFields.createObject(), loss.event.getId().toString())))));
+                .thenCompose(_ -> SlicedLoop.runSteps(
+                        context,
+                        lossesByUser.entrySet(),
+                        entry -> notices.sendNotice(entry.getKey(), createNotice(room, entry.getValue()))
+                                .thenRun(() -> entry.getValue()
+                                        .forEach(loss -> reportedEvents.put(
+                                                JsonFields.createObject(),
+                                                loss.event.getId().toString())))));
     }
 
     /** The message type is not {@code m.notice}, for which clients give no alert. */
     private ObjectNode createNotice(Room room, List<Loss> losses) {
-        StringBuilder text = new StringBuilder("Changes from other servers have arrived in " + findRoomName(room, losses.getFirst().event) + ".");
+        StringBuilder text = new StringBuilder(
+                "Changes from other servers have arrived in " + findRoomName(room, losses.getFirst().event) + ".");
         ObjectNode content = JsonFields.createObject().put("msgtype", "m.text");
-        ArrayNode eventIds = content.putObject("org.dunmore.weft.canceled_changes").put("room_id", room.getId().toString()).putArray("event_ids");
+        ArrayNode eventIds = content.putObject("org.dunmore.weft.canceled_changes")
+                .put("room_id", room.getId().toString())
+                .putArray("event_ids");
         losses.stream().limit(MAX_LISTED_CHANGES).forEach(loss -> {
             text.append('\n').append(loss.description);
             eventIds.add(loss.event.getId().toString());
         });
         if (losses.size() > MAX_LISTED_CHANGES) {
-            text.append("\nFurther changes of yours without effect: ").append(losses.size() - MAX_LISTED_CHANGES).append('.');
+            text.append("\nFurther changes of yours without effect: ")
+                    .append(losses.size() - MAX_LISTED_CHANGES)
+                    .append('.');
         }
         return content.put("body", text.toString());
     }
@@ -143,7 +171,14 @@ public final class LostChangeNotifier {
     /** Reads the state before {@code event}, because its sender may have no right to the current one. */
     private String findRoomName(Room room, StateEvent event) {
         StateEvent nameEvent = room.getState(event.getFrontierBefore()).get("m.room.name", "");
-        String name = nameEvent == null ? "" : new UpgradeLinks(context.rooms(), views).readContent(room, nameEvent).path("name").stringValue("");
-        return name.isBlank() || name.length() > MAX_NAME_LENGTH ? room.getId().toString() : '"' + name.replaceAll("\\s", " ") + '"';
+        String name = nameEvent == null
+                ? ""
+                : new UpgradeLinks(context.rooms(), views)
+                        .readContent(room, nameEvent)
+                        .path("name")
+                        .stringValue("");
+        return name.isBlank() || name.length() > MAX_NAME_LENGTH
+                ? room.getId().toString()
+                : '"' + name.replaceAll("\\s", " ") + '"';
     }
 }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.view.Declines;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +15,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -127,7 +127,9 @@ final class RoomMigration {
     private boolean hasLeft(Room successor, String userId) {
         StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
         return member != null
-                && (Declines.isDeclined(context.store(), member) || (member.getMembership() == Membership.LEAVE && member.getSender().equals(userId)));
+                && (Declines.isDeclined(context.store(), member)
+                        || (member.getMembership() == Membership.LEAVE
+                                && member.getSender().equals(userId)));
     }
 
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */

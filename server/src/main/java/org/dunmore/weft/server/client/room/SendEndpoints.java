@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.client.levels.LevelEdits;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -20,6 +19,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -32,7 +32,7 @@ public final class SendEndpoints {
     private final Transactions transactions;
     private final Memberships memberships;
     private final Aliases aliases;
-private final LevelEdits levelEdits;
+    private final LevelEdits levelEdits;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -40,12 +40,15 @@ private final LevelEdits levelEdits;
             RoomAccess rooms,
             Transactions transactions,
             Memberships memberships,
-            Aliases aliases, LevelEdits levelEdits, Function<Room, RoomView> views) {
+            Aliases aliases,
+            LevelEdits levelEdits,
+            Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
         this.transactions = transactions;
         this.memberships = memberships;
-        this.aliases = aliases;this.levelEdits = levelEdits;
+        this.aliases = aliases;
+        this.levelEdits = levelEdits;
         this.views = views;
     }
 
@@ -126,9 +129,13 @@ private final LevelEdits levelEdits;
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);
-if (stateKey.isEmpty()) {
-return createResponse(levelEdits.writeDocument(rooms.getJoinedRoom(roomId, sender), session, content.object(), delta -> rooms.authorEvent(room, sender, type, stateKey, delta)));
-}
+                        if (stateKey.isEmpty()) {
+                            return createResponse(levelEdits.writeDocument(
+                                    rooms.getJoinedRoom(roomId, sender),
+                                    session,
+                                    content.object(),
+                                    delta -> rooms.authorEvent(room, sender, type, stateKey, delta)));
+                        }
                     } else if (type.equals(Aliases.CANONICAL_ALIAS_TYPE)) {
                         aliases.validateCanonicalAlias(room, content);
                     }

@@ -1,19 +1,21 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.server.client.common.JsonFields;
-import java.util.function.Predicate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import org.dunmore.weft.server.client.common.JsonTable;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
 import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.codec.Json;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Messages from the server to one user, in a room as Matrix's server notices module describes it. */
 public final class ServerNotices {
     /** No account can have an upper-case letter in its ID. */
@@ -28,35 +30,53 @@ public final class ServerNotices {
     private final Memberships memberships;
     private final BiConsumer<String, RoomId> roomTagger;
     private final Predicate<String> isRecipient;
-private final JsonTable roomsByUser;
+    private final JsonTable roomsByUser;
     private final String senderId;
 
     /** {@code roomTagger} gives a user's new room the tag {@code m.server_notice}. */
-    public ServerNotices(ServerContext context, RoomAccess rooms, Memberships memberships, Predicate<String> isRecipient, BiConsumer<String, RoomId> roomTagger) {
+    public ServerNotices(
+            ServerContext context,
+            RoomAccess rooms,
+            Memberships memberships,
+            Predicate<String> isRecipient,
+            BiConsumer<String, RoomId> roomTagger) {
         this.context = context;
         this.rooms = rooms;
         this.memberships = memberships;
-        this.isRecipient = isRecipient; this.roomTagger = roomTagger;
+        this.isRecipient = isRecipient;
+        this.roomTagger = roomTagger;
         roomsByUser = new JsonTable(context.store(), Table.NOTICE_ROOMS);
         senderId = SENDER_PREFIX + context.serverName();
     }
 
     CompletableFuture<Void> sendNotice(String userId, ObjectNode content) {
-        if (!isRecipient.test(userId)) { return CompletableFuture.completedFuture(null); }
-return rooms.prepareMessage(openRoom(userId).getId()).thenAccept(room -> rooms.authorEvent(room, senderId, EventTypes.MESSAGE, null, content));
+        if (!isRecipient.test(userId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return rooms.prepareMessage(openRoom(userId).getId())
+                .thenAccept(room -> rooms.authorEvent(room, senderId, EventTypes.MESSAGE, null, content));
     }
 
     /** A user who has left the room gets a new one. */
     private Room openRoom(String userId) {
         ObjectNode row = roomsByUser.find(userId);
-        Room room = row == null ? null : context.rooms().findRoom(RoomId.parse(row.get("room_id").stringValue()));
+        Room room = row == null
+                ? null
+                : context.rooms().findRoom(RoomId.parse(row.get("room_id").stringValue()));
         if (room != null && RoomAccess.isJoined(room, userId)) {
             return room;
         }
         ObjectNode request = requireNonNull(Json.parseObject(ROOM_REQUEST));
         request.putArray("invite").add(userId);
-        room = CreateRoomEndpoint.storeRoom(context, memberships,
-                RoomPlan.planEvents(senderId, new JsonFields(request), null, _ -> context.config().client().defaultRoomVersion(), memberships));
+        room = CreateRoomEndpoint.storeRoom(
+                context,
+                memberships,
+                RoomPlan.planEvents(
+                        senderId,
+                        new JsonFields(request),
+                        null,
+                        _ -> context.config().client().defaultRoomVersion(),
+                        memberships));
         memberships.joinRoom(room, userId, null);
         roomsByUser.put(JsonFields.createObject().put("room_id", room.getId().toString()), userId);
         roomTagger.accept(userId, room.getId());

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.core.view.Declines;
-import org.dunmore.weft.core.store.KeyValueStore;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,7 +17,9 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.Seals;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -41,7 +41,7 @@ final class StateCopier {
             UpgradeLinks.TOMBSTONE_TYPE);
 
     private final KeyValueStore store;
-private final UpgradeLinks links;
+    private final UpgradeLinks links;
     private final Room source;
     private final Room target;
     private final List<UpgradeLinks.Tombstone> tombstones;
@@ -50,7 +50,8 @@ private final UpgradeLinks links;
     private final int snapshotFrontier;
 
     StateCopier(KeyValueStore store, UpgradeLinks links, Room source, Room target, StateEvent tombstone) {
-        this.store = store; this.links = links;
+        this.store = store;
+        this.links = links;
         this.source = source;
         this.target = target;
         tombstones = links.listTombstones(source);
@@ -171,9 +172,12 @@ private final UpgradeLinks links;
         return content.put("membership", membership.getJsonValue());
     }
 
-    private boolean isDeclined(StateEvent event) { return Declines.isDeclined(store, event) && source.getCurrentState().getMembership(event.getStateKey()) != Membership.JOIN; }
+    private boolean isDeclined(StateEvent event) {
+        return Declines.isDeclined(store, event)
+                && source.getCurrentState().getMembership(event.getStateKey()) != Membership.JOIN;
+    }
 
-private Membership selectMembership(StateEvent event) {
+    private Membership selectMembership(StateEvent event) {
         StateEvent current = target.getCurrentState().get(EventTypes.MEMBER, event.getStateKey());
         Membership copied = current != null && isCopy(current) ? current.getMembership() : Membership.NONE;
         return switch (event.getMembership()) {

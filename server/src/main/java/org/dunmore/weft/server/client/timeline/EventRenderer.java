@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.server.client.levels.LevelDocument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +18,8 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.dunmore.weft.server.client.levels.MergedLevels;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -76,7 +76,14 @@ final class EventRenderer {
         if (replaced != null) {
             output.writeString("replaces_state", replaced.getId().toString());
             output.writeName("prev_content")
-                    .writeRaw(isLevelDelta(room, body) ? addCreators(room, LevelDocument.expandContent(Json.MAPPER.createObjectNode(), room.getState(event.getFrontierBefore()))) : renderContent(room, view.showContent(replaced.getPosition(), dependencies)).json);
+                    .writeRaw(
+                            isLevelDelta(room, body)
+                                    ? addCreators(
+                                            room,
+                                            LevelDocument.expandContent(
+                                                    Json.MAPPER.createObjectNode(),
+                                                    room.getState(event.getFrontierBefore())))
+                                    : renderContent(room, view.showContent(replaced.getPosition(), dependencies)).json);
         }
         StoredEvent redaction = shown.redaction();
         if (redaction != null && redaction.getPosition() == event.getPosition()) {
@@ -132,15 +139,23 @@ final class EventRenderer {
     }
 
     /** Renders the event that stands for merged levels. {@code lastEvent} is the one that {@code merged} names. */
-static RenderedEvent renderMergedLevels(Room room, MergedLevels.MergedEvent merged, StoredEvent lastEvent) {
-return renderSynthetic(merged.id(), lastEvent.getTimestamp(), new EventBody(lastEvent.getSender(), EventTypes.POWER_LEVELS, "", EMPTY_CONTENT), addCreators(room, MergedLevels.addRevision(merged.content(), merged.id())));
-}
+    static RenderedEvent renderMergedLevels(Room room, MergedLevels.MergedEvent merged, StoredEvent lastEvent) {
+        return renderSynthetic(
+                merged.id(),
+                lastEvent.getTimestamp(),
+                new EventBody(lastEvent.getSender(), EventTypes.POWER_LEVELS, "", EMPTY_CONTENT),
+                addCreators(room, MergedLevels.addRevision(merged.content(), merged.id())));
+    }
 
-static EventId computeSyntheticId(String seed) { return EventId.read(new ByteReader(Sha256.hash((SYNTHETIC + seed).getBytes(UTF_8)))); }
+    static EventId computeSyntheticId(String seed) {
+        return EventId.read(new ByteReader(Sha256.hash((SYNTHETIC + seed).getBytes(UTF_8))));
+    }
 
-private static RenderedEvent renderSynthetic(String seed, long timestamp, EventBody body) { return renderSynthetic(computeSyntheticId(seed), timestamp, body, body.content()); }
+    private static RenderedEvent renderSynthetic(String seed, long timestamp, EventBody body) {
+        return renderSynthetic(computeSyntheticId(seed), timestamp, body, body.content());
+    }
 
-private static RenderedEvent renderSynthetic(EventId id, long timestamp, EventBody body, byte[] content) {
+    private static RenderedEvent renderSynthetic(EventId id, long timestamp, EventBody body, byte[] content) {
         JsonOutput output = new JsonOutput(ENVELOPE_BYTES);
         beginEvent(id, timestamp, body, content, output);
         endEvent(output.writeBoolean(SYNTHETIC, true));
@@ -209,20 +224,25 @@ private static RenderedEvent renderSynthetic(EventId id, long timestamp, EventBo
         return content == null ? new Content(EMPTY_CONTENT, false) : new Content(body.content(), content.has("url"));
     }
 
-    private static boolean isLevelDelta(Room room, EventBody body) { return MergedLevels.isLevelsKey(body.type(), body.stateKey()) && LevelDocument.storesDeltas(room); }
+    private static boolean isLevelDelta(Room room, EventBody body) {
+        return MergedLevels.isLevelsKey(body.type(), body.stateKey()) && LevelDocument.storesDeltas(room);
+    }
 
     private static byte[] renderPowerLevels(Room room, ShownEvent shown) {
         ObjectNode content =
                 shown.redaction() == null ? Contents.parseContent(shown.body()) : Contents.redactContent(shown.body());
         if (LevelDocument.storesDeltas(room)) {
-MergedLevels.addRevision(LevelDocument.expandContent(content, room.getState(shown.event().getFrontierAfter())), shown.event().getId());
-}
-return addCreators(room, content);
-}
+            MergedLevels.addRevision(
+                    LevelDocument.expandContent(
+                            content, room.getState(shown.event().getFrontierAfter())),
+                    shown.event().getId());
+        }
+        return addCreators(room, content);
+    }
 
-/** Lists the creators, whom older clients otherwise take to have no power. A write drops these entries again. */
-private static byte[] addCreators(Room room, ObjectNode content) {
-EventBody create = room.getEvent(0).getBody();
+    /** Lists the creators, whom older clients otherwise take to have no power. A write drops these entries again. */
+    private static byte[] addCreators(Room room, ObjectNode content) {
+        EventBody create = room.getEvent(0).getBody();
         ObjectNode users = content.withObjectProperty("users").put(create.sender(), CREATOR_LEVEL);
         Contents.parseContent(create)
                 .path("additional_creators")

@@ -193,7 +193,9 @@ final class HistoryEndpoints {
     }
 
     static RenderedEvent readRequestedEvent(Request request, RoomReader reader) {
-        EventId eventId = request.parsePathParameter("eventId", EventId::parse); int position = reader.getRoom().findPosition(eventId); RenderedEvent event = position < 0 ? reader.readMergedLevels(eventId) : reader.readEvent(position);
+        EventId eventId = request.parsePathParameter("eventId", EventId::parse);
+        int position = reader.getRoom().findPosition(eventId);
+        RenderedEvent event = position < 0 ? reader.readMergedLevels(eventId) : reader.readEvent(position);
         if (event == null) {
             throw createNotFound();
         }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.LevelDocument;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -28,6 +27,7 @@ import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.jspecify.annotations.Nullable;
@@ -284,7 +284,9 @@ final class MessageIndex {
 
     private boolean mayMentionRoom(StoredEvent event) {
         StateGraph graph = room.getStateGraph();
-        PowerLevels levels = LevelDocument.storesDeltas(room) ? room.getState(event.getFrontierBefore()).getPowerLevels() : graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
+        PowerLevels levels = LevelDocument.storesDeltas(room)
+                ? room.getState(event.getFrontierBefore()).getPowerLevels()
+                : graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
         return levels.getUserLevel(event.getSender()) >= levels.getTable().getRoomMentionLevel();
     }
 

@@ -26,9 +26,11 @@ record RenderedEvent(
     static final int SYNTHETIC = -1;
     static final int NO_REDACTION = -1;
 
-    RenderedEvent replacePosition(int newPosition) { return new RenderedEvent(newPosition, sender, type, stateKey, hasUrl, redactionPosition, json); }
+    RenderedEvent replacePosition(int newPosition) {
+        return new RenderedEvent(newPosition, sender, type, stateKey, hasUrl, redactionPosition, json);
+    }
 
-RenderedEvent removePreviousContent() {
+    RenderedEvent removePreviousContent() {
         JsonNode event = Json.MAPPER.readTree(json);
         return event.withObjectProperty("unsigned").remove("prev_content") == null
                 ? this

@@ -1,12 +1,10 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.server.client.levels.LevelDocument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -16,6 +14,8 @@ import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.dunmore.weft.server.client.levels.MergedLevels;
 import org.jspecify.annotations.Nullable;
 
 /** One device's view of one room. Its {@code access} is valid within one task of the event loop. */
@@ -89,31 +89,47 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
     }
 
     /** Returns what clients get for {@code event} as a part of {@code state}: merged power levels have a synthetic event. */
-RenderedEvent readStateEvent(RoomState state, StateEvent event) {
-Room room = getRoom();
-return MergedLevels.needsMergedEvent(room, state, event)
-? EventRenderer.renderMergedLevels(room, services.mergedLevels().createEvent(room, state, event, EventRenderer::computeSyntheticId), room.getEvent(event.getPosition()))
-: readStateEvent(event);
-}
+    RenderedEvent readStateEvent(RoomState state, StateEvent event) {
+        Room room = getRoom();
+        return MergedLevels.needsMergedEvent(room, state, event)
+                ? EventRenderer.renderMergedLevels(
+                        room,
+                        services.mergedLevels().createEvent(room, state, event, EventRenderer::computeSyntheticId),
+                        room.getEvent(event.getPosition()))
+                : readStateEvent(event);
+    }
 
-/** Records that a response moves this device's power levels from {@code previousFrontier} to the readable state. */
-void recordLevelsDelivery(int previousFrontier) {
-services.deliveredLevels().recordDelivery(viewer.userId(), viewer.tokenHash(), getRoom(), previousFrontier, access.getStateFrontier());
-}
+    /** Records that a response moves this device's power levels from {@code previousFrontier} to the readable state. */
+    void recordLevelsDelivery(int previousFrontier) {
+        services.deliveredLevels()
+                .recordDelivery(
+                        viewer.userId(), viewer.tokenHash(), getRoom(), previousFrontier, access.getStateFrontier());
+    }
 
-/** Returns the synthetic power levels event {@code eventId} with the position of the last stored one, or null. */
-@Nullable RenderedEvent readMergedLevels(EventId eventId) {
-Room room = getRoom();
-StateEvent current = access.canReadRoom() && LevelDocument.storesDeltas(room) ? getReadableState().get(EventTypes.POWER_LEVELS, "") : null;
-if (current == null) { return null; }
-MergedLevels.MergedEvent merged = MergedLevels.needsMergedEvent(room, getReadableState(), current) ? services.mergedLevels().createEvent(room, getReadableState(), current, EventRenderer::computeSyntheticId) : null;
-boolean isCurrent = merged != null && merged.id().equals(eventId);
-merged = isCurrent ? merged : services.mergedLevels().findEvent(room, eventId);
-int position = merged == null ? -1 : room.findPosition(merged.lastEventId());
-return merged == null || position < 0 || !(isCurrent || (access.isJoined() && access.canSee(position))) ? null : EventRenderer.renderMergedLevels(room, merged, room.getEvent(position)).replacePosition(position);
-}
+    /** Returns the synthetic power levels event {@code eventId} with the position of the last stored one, or null. */
+    @Nullable
+    RenderedEvent readMergedLevels(EventId eventId) {
+        Room room = getRoom();
+        StateEvent current = access.canReadRoom() && LevelDocument.storesDeltas(room)
+                ? getReadableState().get(EventTypes.POWER_LEVELS, "")
+                : null;
+        if (current == null) {
+            return null;
+        }
+        MergedLevels.MergedEvent merged = MergedLevels.needsMergedEvent(room, getReadableState(), current)
+                ? services.mergedLevels()
+                        .createEvent(room, getReadableState(), current, EventRenderer::computeSyntheticId)
+                : null;
+        boolean isCurrent = merged != null && merged.id().equals(eventId);
+        merged = isCurrent ? merged : services.mergedLevels().findEvent(room, eventId);
+        int position = merged == null ? -1 : room.findPosition(merged.lastEventId());
+        return merged == null || position < 0 || !(isCurrent || (access.isJoined() && access.canSee(position)))
+                ? null
+                : EventRenderer.renderMergedLevels(room, merged, room.getEvent(position))
+                        .replacePosition(position);
+    }
 
-/** Returns whether clients get {@code event} as state. They would apply a redaction without checking it. */
+    /** Returns whether clients get {@code event} as state. They would apply a redaction without checking it. */
     static boolean isServedState(StateEvent event) {
         return !event.getType().equals(EventTypes.REDACTION);
     }

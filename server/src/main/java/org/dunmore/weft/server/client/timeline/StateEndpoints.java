@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.core.state.StateGraph;
-import org.dunmore.weft.core.state.RoomState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +11,10 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.server.client.levels.MergedLevels;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -36,9 +36,14 @@ final class StateEndpoints {
     Response getState(Request request) {
         RoomReader reader = services.openReader(request);
         reader.recordLevelsDelivery(StateGraph.EMPTY_FRONTIER);
-RoomState state = reader.getReadableState();
-JsonOutput output = new JsonOutput(4096).beginArray();
-return StateStream.streamValues(request, output, "]", StateStream.selectEvents(state, _ -> true), event -> reader.writeRoomEvent(reader.readStateEvent(state, event), output));
+        RoomState state = reader.getReadableState();
+        JsonOutput output = new JsonOutput(4096).beginArray();
+        return StateStream.streamValues(
+                request,
+                output,
+                "]",
+                StateStream.selectEvents(state, _ -> true),
+                event -> reader.writeRoomEvent(reader.readStateEvent(state, event), output));
     }
 
     Response getStateEvent(Request request) {
@@ -48,9 +53,11 @@ return StateStream.streamValues(request, output, "]", StateStream.selectEvents(s
         if (event == null || !RoomReader.isServedState(event)) {
             throw MatrixException.createNotFoundError("the room's state has no event with this type and state key");
         }
-        if (MergedLevels.isLevelsKey(event.getType(), stateKey)) { reader.recordLevelsDelivery(StateGraph.EMPTY_FRONTIER); }
-RenderedEvent rendered = reader.readStateEvent(reader.getReadableState(), event);
-if (!"event".equals(request.findQueryParameter("format"))) {
+        if (MergedLevels.isLevelsKey(event.getType(), stateKey)) {
+            reader.recordLevelsDelivery(StateGraph.EMPTY_FRONTIER);
+        }
+        RenderedEvent rendered = reader.readStateEvent(reader.getReadableState(), event);
+        if (!"event".equals(request.findQueryParameter("format"))) {
             return Response.fromJson(readContent(rendered));
         }
         JsonOutput output = new JsonOutput(512);

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.server.client.levels.LevelDocument;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -24,6 +22,8 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.dunmore.weft.server.client.levels.MergedLevels;
 
 /**
  * The state section of one room in a sync response.
@@ -125,7 +125,7 @@ final class StateUpdate {
             });
         }
         addMergedLevels(cursor, endPosition);
-if (startPosition != RoomCursor.NONE) {
+        if (startPosition != RoomCursor.NONE) {
             addRange(startPosition, endPosition);
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
@@ -144,19 +144,27 @@ if (startPosition != RoomCursor.NONE) {
     }
 
     /** A merge can change the levels and keep their event, and any power levels event in a timeline overwrites merged levels. */
-private void addMergedLevels(RoomCursor.StateCursor cursor, int endPosition) {
-boolean hasCorrection = cursor.correctionPosition() != RoomCursor.NONE;
-if ((cursor.frontier() == reader.access().getStateFrontier() && !hasCorrection) || !LevelDocument.storesDeltas(room)) { return; }
-StateEvent event = target.get(EventTypes.POWER_LEVELS, "");
-if (event != null && (!target.hasSameLevels(room.getState(cursor.frontier())) || (hasCorrection && isMerged(event)))) {
-reader.recordLevelsDelivery(cursor.frontier());
-if (event.getPosition() < endPosition) { addEvent(event); }
-}
-}
+    private void addMergedLevels(RoomCursor.StateCursor cursor, int endPosition) {
+        boolean hasCorrection = cursor.correctionPosition() != RoomCursor.NONE;
+        if ((cursor.frontier() == reader.access().getStateFrontier() && !hasCorrection)
+                || !LevelDocument.storesDeltas(room)) {
+            return;
+        }
+        StateEvent event = target.get(EventTypes.POWER_LEVELS, "");
+        if (event != null
+                && (!target.hasSameLevels(room.getState(cursor.frontier())) || (hasCorrection && isMerged(event)))) {
+            reader.recordLevelsDelivery(cursor.frontier());
+            if (event.getPosition() < endPosition) {
+                addEvent(event);
+            }
+        }
+    }
 
-private boolean isMerged(StateEvent winner) { return MergedLevels.needsMergedEvent(room, target, winner); }
+    private boolean isMerged(StateEvent winner) {
+        return MergedLevels.needsMergedEvent(room, target, winner);
+    }
 
-/** Adds a removal for each key that an event in a range of the log set, and that the state lacks. */
+    /** Adds a removal for each key that an event in a range of the log set, and that the state lacks. */
     private void addDroppedKeys(int startPosition, int endPosition) {
         StateGraph graph = room.getStateGraph();
         for (int index = graph.getCommittedEventCount() - 1;
@@ -201,8 +209,11 @@ private boolean isMerged(StateEvent winner) { return MergedLevels.needsMergedEve
             if (winner != null && reader.getShownPosition(winner) == position) {
                 if (options.useStateAfter() || !shownPositions.contains(position)) {
                     addEvent(winner);
-                } else if (isMerged(winner)) { correctionPosition = correctionPosition == RoomCursor.NONE ? position : correctionPosition;
-} else { repeatIfHeld(position); }
+                } else if (isMerged(winner)) {
+                    correctionPosition = correctionPosition == RoomCursor.NONE ? position : correctionPosition;
+                } else {
+                    repeatIfHeld(position);
+                }
             } else if (correctionPosition == RoomCursor.NONE && holdsUnknownState) {
                 correctionPosition = position;
             } else if (correctionPosition == RoomCursor.NONE
@@ -228,7 +239,9 @@ private boolean isMerged(StateEvent winner) { return MergedLevels.needsMergedEve
             String stateKey = event.stateKey();
             if (stateKey != null && laterKeys.add(List.of(event.type(), stateKey))) {
                 StateEvent winner = target.get(event.type(), stateKey);
-                if (winner == null || isMerged(winner) || (reader.getShownPosition(winner) != event.position()
+                if (winner == null
+                        || isMerged(winner)
+                        || (reader.getShownPosition(winner) != event.position()
                                 && reader.getShownPosition(winner) < endPosition)) {
                     return index + 1;
                 }
@@ -276,7 +289,9 @@ private boolean isMerged(StateEvent winner) { return MergedLevels.needsMergedEve
         for (int position : positions) {
             StateEvent event = room.getStateGraph().getEvent(eventIndexesByPosition.get(position));
             if (byteCount < MAX_BYTES || isEssential(event)) {
-                RenderedEvent rendered = event.equals(target.get(EventTypes.POWER_LEVELS, "")) ? reader.readStateEvent(target, event) : reader.readStateEvent(position);
+                RenderedEvent rendered = event.equals(target.get(EventTypes.POWER_LEVELS, ""))
+                        ? reader.readStateEvent(target, event)
+                        : reader.readStateEvent(position);
                 byteCount += rendered.json().length;
                 addRenderedEvent(rendered);
             } else {

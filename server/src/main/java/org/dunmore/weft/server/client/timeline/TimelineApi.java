@@ -1,18 +1,18 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.server.client.levels.DeliveredLevels;
-import org.dunmore.weft.server.client.levels.LevelEdits;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.levels.DeliveredLevels;
+import org.dunmore.weft.server.client.levels.LevelEdits;
+import org.dunmore.weft.server.client.levels.MergedLevels;
 import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
@@ -51,7 +51,9 @@ public final class TimelineApi {
                 new PageSizes(context.time()),
                 new RoomSummaries(),
                 new SyncTokens(boots, new TokenSections(context.store())),
-                new MergedLevels(context.store(), context.commitGate()), new DeliveredLevels(), workQueue);
+                new MergedLevels(context.store(), context.commitGate()),
+                new DeliveredLevels(),
+                workQueue);
         ResponseBatcher batcher = new ResponseBatcher(context.eventLoop(), context.pollInterval(), context.time());
         rooms.addAppendListener(
                 room -> batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
@@ -111,9 +113,11 @@ public final class TimelineApi {
     }
 
     /** Returns the writer of power levels that knows which levels these endpoints have served. */
-public LevelEdits createLevelEdits(KeyValueStore store) { return new LevelEdits(store, services.mergedLevels(), services.deliveredLevels()); }
+    public LevelEdits createLevelEdits(KeyValueStore store) {
+        return new LevelEdits(store, services.mergedLevels(), services.deliveredLevels());
+    }
 
-public RoomView getView(Room room) {
+    public RoomView getView(Room room) {
         return services.views().getView(room);
     }
 }

@@ -1,12 +1,12 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.server.client.levels.DeliveredLevels;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
+import org.dunmore.weft.server.client.levels.DeliveredLevels;
+import org.dunmore.weft.server.client.levels.MergedLevels;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,9 @@ record TimelineServices(
         PageSizes pageSizes,
         RoomSummaries summaries,
         SyncTokens tokens,
-        MergedLevels mergedLevels, DeliveredLevels deliveredLevels, WorkQueue workQueue) {
+        MergedLevels mergedLevels,
+        DeliveredLevels deliveredLevels,
+        WorkQueue workQueue) {
 
     RoomReader openReader(Viewer viewer, Room room) {
         RoomView view = views.getView(room);

@@ -88,40 +88,43 @@ public final class AccountData {
     }
 
     /** Marks {@code roomId} as the user's room for server notices, as far as the quota permits. */
-public void tagNoticeRoom(String userId, RoomId roomId) {
-ObjectNode content = JsonFields.createObject();
-content.putObject("tags").putObject("m.server_notice");
-storeWithinQuota(userId, roomId.toString(), TAG_TYPE, content);
-}
+    public void tagNoticeRoom(String userId, RoomId roomId) {
+        ObjectNode content = JsonFields.createObject();
+        content.putObject("tags").putObject("m.server_notice");
+        storeWithinQuota(userId, roomId.toString(), TAG_TYPE, content);
+    }
 
-private void storeWithinQuota(String userId, String scope, String type, ObjectNode content) {
-try { storeEntry(userId, scope, type, content); } catch (MatrixException error) {
-LoggerFactory.getLogger(AccountData.class).warn("cannot store {} for {}: {}", type, userId, error.getMessage()); }
-}
+    private void storeWithinQuota(String userId, String scope, String type, ObjectNode content) {
+        try {
+            storeEntry(userId, scope, type, content);
+        } catch (MatrixException error) {
+            LoggerFactory.getLogger(AccountData.class)
+                    .warn("cannot store {} for {}: {}", type, userId, error.getMessage());
+        }
+    }
 
-/** Gives {@code successorId} the user's tags of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
+    /** Gives {@code successorId} the user's tags of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
     public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
         ObjectNode tags = entries.find(userId, roomId.toString(), TAG_TYPE);
         ObjectNode direct = entries.find(userId, GLOBAL_SCOPE, DIRECT_TYPE);
         if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
-                storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
-            }
-            if (direct != null) {
-                ObjectNode content = direct.withObjectProperty("content").deepCopy();
-                for (JsonNode value : content) {
-                    List<String> roomIds =
-                            value.valueStream().map(id -> id.stringValue("")).toList();
-                    if (value instanceof ArrayNode array
-                            && roomIds.contains(roomId.toString())
-                            && !roomIds.contains(successorId.toString())) {
-                        array.add(successorId.toString());
-                    }
-                }
-                if (!content.equals(direct.get("content"))) {
-                    storeWithinQuota(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
+            storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
+        }
+        if (direct != null) {
+            ObjectNode content = direct.withObjectProperty("content").deepCopy();
+            for (JsonNode value : content) {
+                List<String> roomIds =
+                        value.valueStream().map(id -> id.stringValue("")).toList();
+                if (value instanceof ArrayNode array
+                        && roomIds.contains(roomId.toString())
+                        && !roomIds.contains(successorId.toString())) {
+                    array.add(successorId.toString());
                 }
             }
-        
+            if (!content.equals(direct.get("content"))) {
+                storeWithinQuota(userId, GLOBAL_SCOPE, DIRECT_TYPE, content);
+            }
+        }
     }
 
     @Nullable

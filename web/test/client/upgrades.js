@@ -1,0 +1,80 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, DESKTOP, saveScreenshot } from "../fixture.js";
+import { confirmAction, findMessage, findPerson, pages, selectRoom, sendText } from "../pages.js";
+
+async function createRoom(owner, options, ...members) {
+  const { room_id: roomId } = await owner.callApi("POST", "/createRoom", {
+    ...options,
+    invite: members.map(({ id }) => id),
+  });
+  for (const member of members) {
+    await member.waitForInvite(roomId);
+    await member.callApi("POST", `/join/${roomId}`, {});
+    await owner.waitForMembership(roomId, member, "join");
+  }
+  return roomId;
+}
+
+test("pages follow an upgrade in a split, and keep drafts and concurrent messages", async (context) => {
+  const [owner, member] = await pages.registerUsers(0, 1);
+  await createRoom(owner, { name: "Wells", room_version: "12" }, member);
+  const memberPage = await pages.openRoom(member, "Wells");
+  const page = await pages.openRoom(owner, "Wells", DESKTOP);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  await clickButton(page, "People");
+  assert.match(await confirmAction(page.locator("#room section"), "Upgrade room"), /Upgrade .?Wells/);
+  await page.locator(".predecessor").waitFor();
+  await sendText(page, "after the upgrade");
+  await sendText(memberPage, "concurrent report");
+  await findMessage(memberPage, "concurrent report").waitFor();
+  await memberPage.locator("textarea").fill("unfinished draft");
+
+  pages.cluster.runCommand("heal");
+  await findMessage(memberPage, "after the upgrade").waitFor();
+  assert.equal(await memberPage.locator("textarea").inputValue(), "unfinished draft");
+  await saveScreenshot(memberPage, "upgraded");
+  await page.locator("#room-list .count").waitFor();
+  await clickButton(page.locator(".predecessor"), "Open");
+  await findMessage(page, "concurrent report").waitFor();
+  assert.equal(await page.locator("textarea").count(), 0);
+  await saveScreenshot(page, "replaced");
+  await page.locator("#room-list .count").waitFor({ state: "detached" });
+  await clickButton(page.locator("#successor"), "Open");
+  await findMessage(page, "after the upgrade").waitFor();
+  assert.equal(await page.locator("#room-list .room").count(), 1);
+});
+
+test("promotions on both sides of a split stay, and the sender of a canceled ban is told", async (context) => {
+  const [owner, admin, west, east] = await pages.registerUsers(0, 1, 0, 1);
+  const options = {
+    name: "Levels",
+    room_version: "org.dunmore.weft.2",
+    power_level_content_override: { users: { [admin.id]: 100 } },
+  };
+  const roomId = await createRoom(owner, options, admin, west, east);
+  const ownerPage = await pages.openRoom(owner, "Levels", DESKTOP);
+  const adminPage = await pages.openRoom(admin, "Levels", DESKTOP);
+  context.after(() => pages.cluster.runCommand("heal"));
+  pages.cluster.runCommand("cut", "0", "1");
+  for (const [page, target] of [
+    [ownerPage, west],
+    [adminPage, east],
+  ]) {
+    await clickButton(page, "People");
+    await confirmAction(findPerson(page, target), "Make moderator");
+  }
+  pages.cluster.runCommand("heal");
+  for (const page of [ownerPage, adminPage]) {
+    for (const target of [west, east]) await findPerson(page, target).getByRole("button", { name: "Demote" }).waitFor();
+  }
+
+  pages.cluster.runCommand("cut", "0", "1");
+  await confirmAction(findPerson(ownerPage, admin), "Demote");
+  await admin.callApi("POST", `/rooms/${roomId}/ban`, { user_id: west.id });
+  pages.cluster.runCommand("heal");
+  await selectRoom(adminPage, "Server notices");
+  await findMessage(adminPage, `Your ban of ${west.id} was canceled`).waitFor();
+  await saveScreenshot(adminPage, "server-notice");
+});
