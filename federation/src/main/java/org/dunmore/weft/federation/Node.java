@@ -62,6 +62,9 @@ import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.serverlog.LogHost;
+import org.dunmore.weft.federation.serverlog.ServerLog;
+import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
@@ -105,6 +108,8 @@ public final class Node implements Protocol, RoomGateway {
     private final RoomComparison roomComparison;
     private final RoomRecovery recovery;
     private final Bundles bundles;
+    private final LogHost logHost;
+    private final ServerLog serverLog;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
 
@@ -116,12 +121,13 @@ public final class Node implements Protocol, RoomGateway {
             TimeSource time,
             RandomGenerator random) {
         scheduler = new Scheduler(time, random);
+        ReplicatedStore replicatedStore = new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null);
         context = new NodeContext(
                 identity,
                 trustRoot,
                 settings,
-                new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null),
-                new RoomRegistry(store, identity, time::getWallMillis),
+                replicatedStore,
+                new RoomRegistry(replicatedStore, identity, time::getWallMillis),
                 scheduler);
         peers = new PeerManager(context, new PeerListener());
         relays = new Relays(context, peers);
@@ -152,6 +158,8 @@ public final class Node implements Protocol, RoomGateway {
         bundles = new Bundles(
                 context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable);
+        logHost = new LogHost(context, peers::isStorageAvailable);
+        serverLog = new ServerLog(context, peers, replicator, recovery);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
@@ -182,6 +190,15 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public ReplicatedStore getReplicatedStore() {
         return context.store();
+    }
+
+    @Override
+    public ServerLog getServerLog() {
+        return serverLog;
+    }
+
+    public LogHost getLogHost() {
+        return logHost;
     }
 
     @Override
@@ -435,6 +452,8 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onConnected(Connection connection) {
             relays.handleConnected(connection);
+            logHost.handleConnected(connection);
+            serverLog.handleConnected();
             recovery.handleConnected(connection);
             ownEvents.handleConnected(connection);
             invites.handleConnected(connection);
@@ -445,6 +464,7 @@ public final class Node implements Protocol, RoomGateway {
         public void onDisconnected(Connection connection) {
             relays.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
+            serverLog.handleDisconnected(connection);
             if (media != null) {
                 media.handleDisconnected(connection);
             }
@@ -453,6 +473,7 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onPeerChanged(Peer peer) {
             recovery.handlePeerChanged(peer);
+            serverLog.handlePeerChanged();
             replicator.handlePeerChanged(peer);
             invites.handlePeerChanged(peer);
             outbox.handlePeerChanged(peer);
@@ -488,6 +509,10 @@ public final class Node implements Protocol, RoomGateway {
                 when media != null -> {
                     return media.handleMessage(connection, mediaMessage.body());
                 }
+                case Message.ServerLog(LogMessage.Request request) -> {
+                    return logHost.handleRequest(connection, request);
+                }
+                case Message.ServerLog(LogMessage.Response response) -> serverLog.handleResponse(connection, response);
                 case Response response -> requests.handleResponse(connection, response);
                 case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);

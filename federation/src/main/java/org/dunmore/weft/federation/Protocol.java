@@ -2,6 +2,7 @@ package org.dunmore.weft.federation;
 
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
@@ -22,6 +23,7 @@ public interface Protocol {
     /** The optional features that this version names to its peers. */
     List<String> FEATURES = RoomVersionFeatures.listFeatures(
             MediaMessage.FEATURE,
+            LogMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,

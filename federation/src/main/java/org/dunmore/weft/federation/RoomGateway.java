@@ -13,6 +13,7 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 
 /** What the client API needs from federation. Futures complete on the protocol's thread, by a timeout at the latest. */
 public interface RoomGateway {
@@ -72,6 +73,8 @@ public interface RoomGateway {
     List<PeerStatus> getPeerStatuses();
 
     RecoveryGate getRecovery();
+
+    ServerLogGate getServerLog();
 
     /** Returns the store through which replicated tables must be written. */
     ReplicatedStore getReplicatedStore();

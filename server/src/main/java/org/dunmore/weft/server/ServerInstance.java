@@ -17,6 +17,7 @@ import org.dunmore.weft.server.admin.AdminContext;
 import org.dunmore.weft.server.client.ClientApi;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.RecoveryKeyFile;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.HttpLimits;
 import org.dunmore.weft.server.http.HttpServer;
@@ -209,6 +210,8 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 clientApi,
                 clientServer,
                 node.startEraser(clientApi::getView, federation.erasureQuarantine())));
+        node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
+        node.getServerLog().startReplication();
         return new Components(
                 newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
     }

@@ -60,9 +60,9 @@ public final class ErasureCodes {
         store.put(createKey(createCode(erasedEvent)), value.toByteArray());
     }
 
-    /** Visits the events of {@link #recordErasure}. */
-    public void forEachErasure(BiConsumer<RoomId, EventId> visitor) {
-        store.scanPrefix(Table.ERASURE_CODES.createKey(), (key, value) -> {
+    /** Visits the events of {@link #recordErasure} whose row key starts with {@code keyPrefix}. */
+    public void forEachErasure(byte[] keyPrefix, BiConsumer<RoomId, EventId> visitor) {
+        store.scanPrefix(keyPrefix, (key, value) -> {
             if (value.length > 0) {
                 String code = new ByteReader(key, 1, key.length).readTrustedString();
                 visitor.accept(RoomId.read(new ByteReader(value)), parseEventId(code));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -27,26 +28,45 @@ record ImportedCredentials(ReplicatedStore store) {
                 && source.listKeys(Table.ACCOUNTS.createKey()).isEmpty();
         return empty || hashes.size() >= LogRecord.MAX_ROW_BYTES
                 ? null
-                : new LogRecord(Table.IMPORTED_CREDENTIALS.createKey(), RowVersion.SALVAGED, hashes.toByteArray());
+                : new LogRecord(Table.IMPORTED_CREDENTIALS.createKey(), RowVersion.RESTORED, hashes.toByteArray());
     }
 
     void addListeners() {
+        store.setResolver(Table.IMPORTED_CREDENTIALS, ImportedCredentials::intersectManifests);
         store.addListener(Table.IMPORTED_CREDENTIALS, _ -> streamKeys(store).forEach(this::deleteIfOmitted));
         TABLES.forEach(table -> store.addListener(table, this::deleteIfOmitted));
     }
 
     private void deleteIfOmitted(byte[] key) {
         LogIndex.Entry entry = requireNonNull(store.getIndex().findEntry(key));
-        if (entry.version().isImported() && !entry.isDeletion() && isOmitted(hashKey(key))) {
-            store.mergeRecord(new LogRecord(key, entry.version().incrementImportRank(), null));
+        LogIndex.Entry manifest = store.getIndex().findEntry(Table.IMPORTED_CREDENTIALS.createKey());
+        RowVersion version = entry.version();
+        if (manifest != null
+                && !entry.isDeletion()
+                && version.isImported()
+                && version.isAfter(RowVersion.SALVAGED)
+                && !version.isAfter(manifest.version())
+                && !containsHash(requireNonNull(store.get(manifest.key())), hashKey(key))) {
+            store.mergeRecord(new LogRecord(key, version.incrementImportRank(), null));
         }
     }
 
-    private boolean isOmitted(long hash) {
-        byte[] hashes = store.get(Table.IMPORTED_CREDENTIALS.createKey());
-        return hashes != null
-                && IntStream.range(0, hashes.length / Long.BYTES)
-                        .noneMatch(index -> ByteReader.getLong(hashes, index * Long.BYTES) == hash);
+    /** Of two imports in an unknown order, either may follow a deletion. */
+    private static byte[] intersectManifests(Conflict conflict) {
+        ByteWriter hashes = new ByteWriter();
+        streamHashes(requireNonNull(conflict.preferred()))
+                .filter(hash -> containsHash(requireNonNull(conflict.other()), hash))
+                .forEach(hashes::writeLong);
+        return hashes.toByteArray();
+    }
+
+    private static boolean containsHash(byte[] hashes, long hash) {
+        return streamHashes(hashes).anyMatch(other -> other == hash);
+    }
+
+    private static LongStream streamHashes(byte[] hashes) {
+        return IntStream.range(0, hashes.length / Long.BYTES)
+                .mapToLong(index -> ByteReader.getLong(hashes, index * Long.BYTES));
     }
 
     private static Stream<byte[]> streamKeys(KeyValueStore source) {

@@ -46,7 +46,7 @@ public final class LogCipher {
         return new LogCipher(deriveKey(key.extractSeed(), "weft log secret v1"), key.getPublicKey());
     }
 
-    public static long computeLogId(ServerKey key) {
+    static long computeLogId(ServerKey key) {
         return ByteReader.getLong(key.toBytes(), 0);
     }
 
@@ -86,8 +86,8 @@ public final class LogCipher {
                 .toByteArray();
     }
 
-    /** Throws {@link MalformedDataException} unless the key of this log has sealed {@code sealed}. */
-    public LogRecord openRecord(byte[] sealed) {
+    /** Throws {@link MalformedDataException} unless the key of this log has sealed {@code sealed} as the record {@code id}. */
+    public LogRecord openRecord(RecordId id, byte[] sealed) {
         if (sealed.length < NONCE_BYTES + TAG_BYTES) {
             throw new MalformedDataException("sealed record has only " + sealed.length + " bytes");
         }
@@ -99,7 +99,11 @@ public final class LogCipher {
         if (!Ed25519.verifySignature(signerKey, getSignedBytes(encoded), signature)) {
             throw new MalformedDataException("record is not signed by key " + signerKey);
         }
-        return LogRecord.read(new ByteReader(encoded));
+        LogRecord record = LogRecord.read(new ByteReader(encoded));
+        if (!computeRecordId(record.key()).equals(id)) {
+            throw new MalformedDataException("record does not have the ID " + id);
+        }
+        return record;
     }
 
     private byte[] applyCipher(int mode, byte[] nonce, byte[] input) {

@@ -46,6 +46,10 @@ public record LogHeader(ServerCertificate certificate, byte[] wrappedSecret) {
         return new LogHeader(certificate, wrappedSecret);
     }
 
+    public long getLogId() {
+        return LogCipher.computeLogId(certificate.key());
+    }
+
     public boolean hasRecoveryKey() {
         return wrappedSecret.length > 0;
     }

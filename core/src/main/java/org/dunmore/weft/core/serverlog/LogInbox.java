@@ -54,7 +54,7 @@ public final class LogInbox {
                 Stream.ofNullable(ImportedCredentials.createManifest(source)),
                 ReplicatedStore.TABLES.stream()
                         .flatMap(table -> source.listKeys(table.createKey()).stream())
-                        .map(key -> new LogRecord(key, RowVersion.SALVAGED, source.get(key))));
+                        .map(key -> new LogRecord(key, RowVersion.RESTORED, source.get(key))));
     }
 
     private static void addRecord(KeyValueStore target, LogRecord record) {

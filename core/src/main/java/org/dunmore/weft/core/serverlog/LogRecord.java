@@ -20,6 +20,11 @@ public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value)
                 reader.readBoolean() ? reader.readSizedBytes(MAX_ROW_BYTES, "value length") : null);
     }
 
+    /** Returns false for a row of a table that only another release replicates. */
+    public boolean hasKnownTable() {
+        return ReplicatedStore.findReplicatedTable(key) != null;
+    }
+
     byte[] encodeRecord() {
         ByteWriter writer = version.write(new ByteWriter().writeSizedBytes(key)).writeBoolean(value != null);
         return (value == null ? writer : writer.writeSizedBytes(value)).toByteArray();

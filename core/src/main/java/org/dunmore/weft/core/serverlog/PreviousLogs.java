@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.serverlog;
 
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -15,9 +16,11 @@ public record PreviousLogs(ReplicatedStore store) {
         return store.get(createKey(logId)) == null;
     }
 
-    public boolean isClosed(long logId) {
-        byte[] value = store.get(createKey(logId));
-        return value != null && value.length == 0;
+    public List<Long> listUnlockedLogIds() {
+        return store.listKeys(Table.PREVIOUS_LOGS.createKey()).stream()
+                .map(key -> ByteReader.getLong(key, 1))
+                .filter(logId -> findCipher(logId) != null)
+                .toList();
     }
 
     /** Returns null unless the log is unlocked. */
@@ -36,7 +39,7 @@ public record PreviousLogs(ReplicatedStore store) {
         if (secret != null) {
             ServerKey key = header.certificate().key();
             store.put(
-                    createKey(LogCipher.computeLogId(key)),
+                    createKey(header.getLogId()),
                     new ByteWriter()
                             .writeSizedBytes(secret)
                             .writeBytes(key.toBytes())

@@ -48,7 +48,8 @@ public final class ReplicatedStore implements KeyValueStore {
         this.identity = identity;
         cipher = LogCipher.fromServerKey(identity.signingKey());
         Long storedLogId = LogImport.findLogId(store);
-        index = LogImport.openIndex(store, cipher, lossKnown ? RowVersion.SALVAGED : RowVersion.UPGRADED);
+        RowVersion versionAfterLoss = storedLogId == null ? RowVersion.RESTORED : RowVersion.SALVAGED;
+        index = LogImport.openIndex(store, cipher, lossKnown ? versionAfterLoss : RowVersion.UPGRADED);
         if (storedLogId != null && storedLogId != cipher.getLogId() && !lossKnown) {
             new PreviousLogs(this).closeLog(storedLogId);
         }
@@ -150,7 +151,7 @@ public final class ReplicatedStore implements KeyValueStore {
         byte[] value = Arrays.equals(local.value(), returned.value())
                 ? local.value()
                 : resolvers.getOrDefault(table, Conflict::preferred).resolveConflict(conflict);
-        RowVersion version = local.version().isImported()
+        RowVersion version = local.version().isImported() && returned.version().isImported()
                 ? local.version().incrementImportRank()
                 : local.version().createSuccessor(returned.version(), writerId);
         applyRecord(new LogRecord(local.key(), version, value), authored);

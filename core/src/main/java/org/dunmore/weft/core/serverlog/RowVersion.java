@@ -12,16 +12,19 @@ import org.dunmore.weft.core.codec.ByteWriter;
  * The version vector of one row. A writer is one run of the server, because any start may be from an old disk.
  *
  * @param writes the last write of each of the latest {@link #MAX_WRITER_COUNT} writers, newest first
- * @param importRank orders versions without writes, which belong to rows that were found in a table without a record
+ * @param importRank orders the imports, which gave versions to rows that had no record. A write inherits it
  */
 record RowVersion(List<Write> writes, int importRank) {
     static final int MAX_WRITER_COUNT = 16;
 
-    /** The version of a row from a restored or damaged store. Any other version replaces it. */
+    /** The version of an absent row, or of one whose record was damaged. Any other version replaces it. */
     static final RowVersion SALVAGED = new RowVersion(List.of(), 0);
 
+    /** The version of a row from a backup, or from replaced data, that preceded the log. */
+    static final RowVersion RESTORED = new RowVersion(List.of(), 1);
+
     /** The version of a row that an intact store held when its table became replicated. */
-    static final RowVersion UPGRADED = new RowVersion(List.of(), 1);
+    static final RowVersion UPGRADED = new RowVersion(List.of(), 2);
 
     record Write(long writerId, long counter) {}
 
@@ -49,7 +52,7 @@ record RowVersion(List<Write> writes, int importRank) {
     /** Returns whether this version replaces {@code other}. Two different versions are concurrent if neither does. */
     boolean isAfter(RowVersion other) {
         if (other.isImported()) {
-            return !isImported() || importRank > other.importRank;
+            return isImported() ? importRank > other.importRank : importRank >= other.importRank;
         }
         Write last = other.writes.getFirst();
         boolean truncated = writes.size() == MAX_WRITER_COUNT && writes.getLast().counter > last.counter;
@@ -70,10 +73,10 @@ record RowVersion(List<Write> writes, int importRank) {
                         .filter(write -> writerIds.add(write.writerId))
                         .limit(MAX_WRITER_COUNT)
                         .toList(),
-                0);
+                Math.max(importRank, other.importRank));
     }
 
-    /** Returns a version that replaces this imported one, and that any write still replaces. */
+    /** Returns a version that replaces this imported one, but no write. */
     RowVersion incrementImportRank() {
         return new RowVersion(List.of(), importRank + 1);
     }

@@ -89,6 +89,18 @@ class ReplicatedStoreTest {
     }
 
     @Test
+    void writeOnAWipedDiskIsConcurrentWithAnImportedRow() {
+        MemoryStore data = new MemoryStore();
+        putRow(data, 0, "imported");
+        putRow(store, 0, "created again");
+        store.setResolver(TABLE, Conflict::other);
+
+        listRecords(openStore(data)).forEach(store::mergeRecord);
+
+        assertThat(readRows(store)).isEqualTo(Map.of(0, "imported"));
+    }
+
+    @Test
     void recordsRepairMissingAndOutdatedRowsOfARebuiltStore() {
         IntStream.range(0, 3).forEach(number -> putRow(store, number, "current"));
         store.delete(TABLE.createKey(2));
@@ -139,7 +151,8 @@ class ReplicatedStoreTest {
         RecoveryKey recoveryKey = RecoveryKey.generateKey();
         store.setRecoveryKey(recoveryKey.getPublicKey());
         putRow(store, 0, "password hash");
-        byte[] sealed = store.sealRecord(listDigests(store).lastKey());
+        RecordId id = listDigests(store).lastKey();
+        byte[] sealed = store.sealRecord(id);
         LogHeader header = LogHeader.decodeHeader(store.sealRecord(RecordId.HEADER), AUTHORITY.getTrustRoot());
         RecoveryKey typedKey = RecoveryKey.parseKey(
                 " " + recoveryKey.formatKey().toLowerCase(Locale.ROOT).replace('-', ' ') + "\r\n");
@@ -147,12 +160,12 @@ class ReplicatedStoreTest {
         assertThat(new String(sealed, UTF_8)).doesNotContain("password hash");
         assertThat(header.unwrapSecret(RecoveryKey.generateKey())).isNull();
         assertThatThrownBy(() ->
-                        LogCipher.fromServerKey(createIdentity(2).signingKey()).openRecord(sealed))
+                        LogCipher.fromServerKey(createIdentity(2).signingKey()).openRecord(id, sealed))
                 .isInstanceOf(MalformedDataException.class);
         assertThat(new LogCipher(
                                 header.unwrapSecret(typedKey),
                                 header.certificate().key())
-                        .openRecord(sealed)
+                        .openRecord(id, sealed)
                         .value())
                 .asString(UTF_8)
                 .isEqualTo("password hash");
@@ -163,7 +176,8 @@ class ReplicatedStoreTest {
         byte[] forged = store.getCipher()
                 .sealRecord(new LogRecord(TABLE.createKey(0), RowVersion.UPGRADED, new byte[1]), SigningKey.generate());
 
-        assertThatThrownBy(() -> store.getCipher().openRecord(forged)).hasMessageContaining("not signed");
+        assertThatThrownBy(() -> store.getCipher().openRecord(RecordId.HEADER, forged))
+                .hasMessageContaining("not signed");
     }
 
     @Test
@@ -197,7 +211,7 @@ class ReplicatedStoreTest {
     private static List<LogRecord> listRecords(ReplicatedStore source) {
         return listDigests(source).keySet().stream()
                 .skip(1)
-                .map(id -> source.getCipher().openRecord(source.sealRecord(id)))
+                .map(id -> source.getCipher().openRecord(id, source.sealRecord(id)))
                 .toList();
     }
 }

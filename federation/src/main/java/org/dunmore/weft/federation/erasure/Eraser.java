@@ -106,7 +106,7 @@ public final class Eraser {
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
         new ProofApplier(context, views, republisher).startApplying(jobs);
-        new OperatorErasures(context.rooms(), jobs, this::eraseForOperator).startErasing();
+        new OperatorErasures(context.rooms(), jobs, this::eraseForOperator).startErasing(context.store());
         receivedProofs = new ReceivedProofs(context, republisher, storageAvailable);
         ProofIndex index = new ProofIndex(context);
         ProofAnnouncer announcer = new ProofAnnouncer(context, pulls, jobs, index, views, topLevelServers);

@@ -11,6 +11,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.store.Table;
 
 /** Repeats the operator's erasures on the events that a restore has brought back, from the backup or from a peer. */
 final class OperatorErasures {
@@ -33,12 +35,9 @@ final class OperatorErasures {
         this.jobs = jobs;
     }
 
-    void startErasing() {
-        rooms.getErasureCodes().forEachErasure((roomId, eventId) -> uncheckedTargets.add(new Target(roomId, eventId)));
-        if (uncheckedTargets.isEmpty()) {
-            return;
-        }
-        jobs.addJob(job);
+    void startErasing(ReplicatedStore store) {
+        rooms.getErasureCodes().forEachErasure(Table.ERASURE_CODES.createKey(), this::addTarget);
+        store.addListener(Table.ERASURE_CODES, key -> rooms.getErasureCodes().forEachErasure(key, this::addTarget));
         rooms.addAppendListener(room -> {
             List<Target> targets = missingTargets.remove(room.getId());
             if (targets != null) {
@@ -46,6 +45,11 @@ final class OperatorErasures {
                 jobs.addJob(job);
             }
         });
+    }
+
+    private void addTarget(RoomId roomId, EventId eventId) {
+        uncheckedTargets.add(new Target(roomId, eventId));
+        jobs.addJob(job);
     }
 
     private boolean eraseNextEvents() {

@@ -338,6 +338,11 @@ public final class Connection {
         grantAllowance(roomCount * (ROOM_ALLOWANCE_COST + getBaseResponseCost(ROOM_ALLOWANCE_BYTES)));
     }
 
+    /** Exempts a response of {@code byteCount} bytes from the budget. */
+    public void grantResponseAllowance(int byteCount) {
+        grantAllowance(getResponseCost(byteCount));
+    }
+
     /** Raises the allowance by {@code cost}, which the peer may then cause outside its budget. */
     public void grantAllowance(long cost) {
         overheadAllowance += cost;

@@ -32,9 +32,6 @@ public interface RecoveryGate {
     /** Returns whether a data loss was known or suspected at any time since the start, as after a copy of the data directory. */
     boolean isLossSuspected();
 
-    /** Returns whether the disk knew no other server at the start, and shows no sign of a loss. It is then new or wiped. */
-    boolean hasStartedAsNew();
-
     /** Records a client's event. Its room stays ready from then on, as in any split. */
     void recordAuthoredEvent(Room room, StoredEvent event);
 

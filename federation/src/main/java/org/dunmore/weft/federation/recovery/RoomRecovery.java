@@ -253,11 +253,6 @@ public final class RoomRecovery implements RecoveryGate {
                 uncomparedPeers.streamPeers().map(Peer::getName).sorted().toList());
     }
 
-    @Override
-    public boolean hasStartedAsNew() {
-        return startedWithoutPeers && !lossSuspected;
-    }
-
     /** Returns the number that a bundle must repeat to show that it was written after the loss, or null if none is needed. */
     public @Nullable Long findLossId() {
         return uncomparedPeers.findLossId();
@@ -380,6 +375,16 @@ public final class RoomRecovery implements RecoveryGate {
         return lossSuspected;
     }
 
+    /** Returns whether clients wait, and no peer has sent its list since the start. */
+    public boolean awaitsFirstList() {
+        return waiting && !hasAnyList();
+    }
+
+    /** Returns whether clients wait for peers that may be about to connect. */
+    public boolean isContactingPeers() {
+        return waiting && !serving && (awaitsContact(scheduler.getNow()) || awaitsFarPeer(scheduler.getNow()));
+    }
+
     boolean hasListed(Peer peer) {
         PeerComparison comparison = comparisons.get(peer);
         return comparison != null && comparison.isListed();
@@ -443,7 +448,7 @@ public final class RoomRecovery implements RecoveryGate {
         return lastContactMillis + getContactTimeoutMillis(peer);
     }
 
-    static long getContactTimeoutMillis(Peer peer) {
+    public static long getContactTimeoutMillis(Peer peer) {
         return CONTACT_TIMEOUT_MILLIS
                 + (long) CONTACT_ROUND_TRIPS * Math.min(peer.getRoundTripMillis(), MAX_ROUND_TRIP_MILLIS);
     }

@@ -417,6 +417,8 @@ public sealed interface Message {
     /** A request for a part of a file, or its reply. */
     record Media(MediaMessage body) implements Message {}
 
+    record ServerLog(LogMessage body) implements Message {}
+
     /** A message that sets up or carries a relayed connection. */
     record Relay(RelayMessage body) implements Message {}
 

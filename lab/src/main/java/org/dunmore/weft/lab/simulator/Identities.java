@@ -8,10 +8,12 @@ import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.serverlog.RecoveryKey;
 
 /** The keys of simulated servers. All simulations share them, because issuing one costs as much as many steps. */
 public final class Identities {
     public static final CertificateAuthority AUTHORITY = new CertificateAuthority(deriveKey("root"));
+    public static final RecoveryKey RECOVERY_KEY = RecoveryKey.generateKey();
 
     private static final Map<String, ServerIdentity> IDENTITIES = new ConcurrentHashMap<>();
 

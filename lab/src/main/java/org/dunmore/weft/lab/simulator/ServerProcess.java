@@ -75,6 +75,10 @@ public final class ServerProcess implements TimeSource {
         node.setWorkerCount(server::getWorkerCount);
         views = new ViewRegistry(disk, node.getRooms());
         eraser = node.startEraser(views::getView, simulation.getErasureQuarantine());
+        if (simulation.serverLogsEnabled) {
+            node.getServerLog().setRecoveryKey(Identities.RECOVERY_KEY.getPublicKey());
+            node.getServerLog().startReplication();
+        }
         initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
         protocol = node;
         node.getRooms().addAppendListener(_ -> cpu.chargeAppend());

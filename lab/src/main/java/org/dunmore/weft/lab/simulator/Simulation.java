@@ -56,6 +56,7 @@ public final class Simulation {
 
     private @Nullable Consumer<String> traceOutput;
     private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_1"));
+    boolean serverLogsEnabled;
 
     /** Creates servers that are not yet started, on one local network. */
     public Simulation(long seed, int serverCount) {
@@ -124,6 +125,11 @@ public final class Simulation {
     /** Omits the checks of each stored event on servers that start later. They cost more than a bulk import. */
     public void disableEventChecks() {
         checker.checksEvents = false;
+    }
+
+    /** Makes the servers that start later replicate their server logs, with {@link Identities#RECOVERY_KEY}. */
+    public void enableServerLogs() {
+        serverLogsEnabled = true;
     }
 
     public void addFrameListener(FrameListener listener) {

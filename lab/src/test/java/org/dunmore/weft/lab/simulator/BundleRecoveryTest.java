@@ -38,7 +38,7 @@ class BundleRecoveryTest {
 
         carryBundle(fixture, 0, 1);
 
-        assertThat(getRecovery().hasStartedAsNew()).isTrue();
+        assertThat(getRecovery().isLossSuspected()).isFalse();
         assertThat(getRecovery().mayLackEvents(null)).isFalse();
     }
 

@@ -41,19 +41,23 @@ public final class AdminApi {
                         .getUpgrades()
                         .upgradeAsOperator(rooms.findRoom(request), JsonFields.parseOptionalBody(request))
                         .thenApply(Response::fromJson));
+        ServerLogEndpoints serverLog = new ServerLogEndpoints(context);
+        api.addRoute("POST", "/server_log/reload_recovery_key", _ -> serverLog.reloadRecoveryKey());
+        api.addAsyncRoute("POST", "/server_log/unlock", serverLog.awaitRows(serverLog::unlockLogs));
+        api.addAsyncRoute("POST", "/server_log/discard", serverLog.awaitRows(_ -> serverLog.discardLogs()));
         AccountEndpoints accounts = new AccountEndpoints(
                 context.clientApi().getAccounts(),
                 context.clientApi().getProfiles(),
                 context.clientApi().getRegistrationTokens(),
                 context.server().serverName());
-        api.addRoute("GET", "/users", _ -> accounts.listUsers());
-        api.addAsyncRoute("POST", "/users", accounts::createUser);
-        api.addAsyncRoute("POST", "/users/reset_password", accounts::resetPassword);
-        api.addRoute("POST", "/users/suspend", accounts::suspendUser);
-        api.addRoute("POST", "/users/deactivate", accounts::deactivateUser);
-        api.addAsyncRoute("POST", "/users/reactivate", accounts::reactivateUser);
+        api.addAsyncRoute("GET", "/users", serverLog.awaitRows(_ -> accounts.listUsers()));
+        api.addAsyncRoute("POST", "/users", serverLog.awaitRowsAsync(accounts::createUser));
+        api.addAsyncRoute("POST", "/users/reset_password", serverLog.awaitRowsAsync(accounts::resetPassword));
+        api.addAsyncRoute("POST", "/users/suspend", serverLog.awaitRows(accounts::suspendUser));
+        api.addAsyncRoute("POST", "/users/deactivate", serverLog.awaitRows(accounts::deactivateUser));
+        api.addAsyncRoute("POST", "/users/reactivate", serverLog.awaitRowsAsync(accounts::reactivateUser));
         api.addRoute("POST", "/registration_tokens", accounts::createToken);
-        api.addRoute("POST", "/registration_tokens/delete", accounts::deleteToken);
+        api.addAsyncRoute("POST", "/registration_tokens/delete", serverLog.awaitRows(accounts::deleteToken));
         DiskPurger purger = new DiskPurger(context);
         purger.startSchedule();
         ErasureEndpoints erasures = new ErasureEndpoints(context, rooms, purger);

@@ -93,6 +93,27 @@ final class Metrics {
         addCounter("commits", "Batches written to the database", committer.getCommitCount());
         addCounter("commit_seconds", "Time spent writing and syncing batches", committer.getCommitNanos() / 1e9);
 
+        ServerLogReport log = ServerLogReport.collectReport(context);
+        addGauge("server_log_bytes", "Size of this server's log", log.byteCount());
+        addGauge(
+                "server_log_uncopied_records",
+                "Records that only this disk holds",
+                log.uncopiedRecords().values().stream()
+                        .mapToLong(Integer::longValue)
+                        .sum());
+        addGauge(
+                "server_log_replicas",
+                "Responding servers that store this server's log",
+                log.listRespondingReplicas().size());
+        addGauge(
+                "server_log_problems",
+                "Conditions of the server log that need the operator",
+                log.listProblems().size());
+        addGauge(
+                "hosted_log_bytes",
+                "Size of the other servers' logs on this disk",
+                log.hostedBytes().values().stream().mapToLong(Long::longValue).sum());
+
         TransportCounters transport = context.transport();
         addCounter("federation_dials", "Outbound TCP connection attempts, probes included", transport.dialCount);
         addCounter("federation_handshakes", "Completed TLS handshakes", transport.handshakeCount);

@@ -39,6 +39,7 @@ public record ServerStatus(
         String wireFormat,
         Map<String, String> otherWireFormats,
         RecoveryRow recovery,
+        ServerLogReport serverLog,
         List<PeerRow> peers,
         List<RoomRow> rooms,
         List<ThrottleRow> throttles) {
@@ -76,6 +77,7 @@ public record ServerStatus(
                 Protocol.APPLICATION_PROTOCOL,
                 new TreeMap<>(context.transport().otherWireFormats),
                 describeRecovery(node.getRecovery().getStatus()),
+                ServerLogReport.collectReport(context),
                 peers.stream()
                         .map(peer -> describePeer(peer, sample, node))
                         .sorted(Comparator.comparing(PeerRow::name))

@@ -28,6 +28,7 @@ final class StatusSummary {
         addRecoveryLine();
         addDamageLines();
         addWireFormatLine();
+        status.serverLog().listProblems().forEach(problem -> addLine("warning", "{}", problem));
         addRoomVersionLines();
         if (!status.storageAvailable()) {
             addLine("bad", "The disk is full, so messages are refused.");
@@ -161,7 +162,7 @@ final class StatusSummary {
         } else {
             addLine(
                     "note",
-                    "{} Its rooms are complete again. Accounts, logins, and events that reached no other server may be missing.",
+                    "{} Its rooms are complete again. Events and account changes that reached no other server may be missing.",
                     loss);
         }
     }

@@ -22,6 +22,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.SystemTime;
+import org.dunmore.weft.server.admin.ServerLogReport;
 import org.dunmore.weft.server.admin.ServerStatus;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.config.ConfigException;
@@ -88,6 +89,7 @@ final class DoctorCommand implements Callable<Integer> {
             checkDamage(status);
             checkClock(status.clockOffsetMs());
             checkPeers(status, config.federation().seeds());
+            checkServerLog(status.serverLog());
         } catch (ConfigException e) {
             printFinding(Level.ERROR, "server", String.valueOf(e.getMessage()));
         }
@@ -274,6 +276,21 @@ final class DoctorCommand implements Callable<Integer> {
         status.throttles()
                 .forEach(row ->
                         printFinding(Level.WARNING, "peers", row.serverName() + " is throttled: " + row.evidence()));
+    }
+
+    /** A running server of data format 6 or earlier reports no {@code log}. */
+    private void checkServerLog(@Nullable ServerLogReport log) {
+        if (log == null) {
+            return;
+        }
+        log.listProblems().forEach(problem -> printFinding(Level.WARNING, "server log", problem));
+        if (!log.listRespondingReplicas().isEmpty()) {
+            printFinding(
+                    Level.OK,
+                    "server log",
+                    log.recordCount() + " records, copied to " + log.listRespondingReplicas()
+                            + (log.uncopiedRecords().isEmpty() ? "" : ", except for " + log.uncopiedRecords()));
+        }
     }
 
     private void checkSeed(String seed) {

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.config.RecoveryKeyFile;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.config.TextFiles;
 import picocli.CommandLine.Command;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "init",
         showDefaultValues = true,
-        description = "Creates a server's configuration, key, certificate request and admin token.")
+        description = "Creates a server's configuration, key, certificate request, admin token and recovery key.")
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 final class InitCommand implements Callable<Integer> {
     private static final int TOKEN_BYTES = 24;
@@ -63,8 +64,10 @@ final class InitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Path configFile = directory.resolve(ConfigOption.DEFAULT_FILE_NAME).normalize();
         String configText = renderConfig();
-        Path tokenFile = ServerConfig.parse(configFile, configText).admin().tokenFile();
-        TextFiles.requireAbsent(configFile, tokenFile);
+        ServerConfig config = ServerConfig.parse(configFile, configText);
+        Path tokenFile = config.admin().tokenFile();
+        RecoveryKeyFile recoveryFile = RecoveryKeyFile.fromConfig(config);
+        TextFiles.requireAbsent(configFile, tokenFile, recoveryFile.file());
         KeyRequests.createFiles(
                 serverName,
                 configFile.resolveSibling("server"),
@@ -74,6 +77,7 @@ final class InitCommand implements Callable<Integer> {
         TextFiles.createSecret(tokenFile, HexFormat.of().formatHex(token) + "\n");
         TextFiles.createPublic(configFile, configText);
         spec.commandLine().getOut().println("Put the server.crt and root.crt that you get back beside " + configFile);
+        recoveryFile.createKey(spec.commandLine().getOut());
         return 0;
     }
 

@@ -1,9 +1,20 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Objects;
+import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.PemFiles;
+import org.dunmore.weft.server.config.RecoveryKeyFile;
+import org.dunmore.weft.server.config.ServerConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -12,7 +23,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "key", description = "Replaces this server's key, or announces a revoked key.")
+@Command(
+        name = "key",
+        description = "Replaces this server's key, announces a revoked key, or manages the recovery key.")
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
 final class KeyCommand {
     @Spec
@@ -36,5 +49,51 @@ final class KeyCommand {
         spec.commandLine()
                 .getOut()
                 .println("Revoked the key " + response.path("key").asString());
+    }
+
+    @Command(name = "create-recovery", description = "Creates and prints the recovery key of a running server.")
+    void createRecoveryKey(
+            @Mixin ConfigOption configOption,
+            @Option(names = "--replace", description = "Replaces an existing recovery key.") boolean replaces)
+            throws IOException {
+        ServerConfig config = configOption.loadConfig();
+        RecoveryKeyFile file = RecoveryKeyFile.fromConfig(config);
+        JsonClient admin = JsonClient.forAdminApi(config);
+        if (!admin.get("/status").has("server_log")) {
+            throw new ConfigException("the running server is of an earlier release; restart it first");
+        }
+        if (!replaces && Files.exists(file.file())) {
+            throw new ConfigException(
+                    file.file() + " exists, so the server has a recovery key; --replace creates another");
+        }
+        Files.deleteIfExists(file.file());
+        file.createKey(spec.commandLine().getOut());
+        admin.post("/server_log/reload_recovery_key", Map.of());
+    }
+
+    @Command(
+            name = "recover",
+            description =
+                    "Gets the accounts of a lost key back from other servers. Reads the recovery key from standard input.")
+    void recoverLogs(
+            @Mixin ConfigOption config,
+            @Option(
+                            names = "--discard",
+                            description = "Deletes those accounts for good instead, if the recovery key is lost too.")
+                    boolean discards)
+            throws IOException {
+        JsonClient admin = JsonClient.forAdminApi(config.loadConfig());
+        PrintWriter out = spec.commandLine().getOut();
+        if (discards) {
+            out.println("Discarded the accounts of key generations "
+                    + admin.post("/server_log/discard", Map.of()).path("generations"));
+            return;
+        }
+        spec.commandLine().getErr().println("Enter the recovery key from before the loss:");
+        String line = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
+        // The line may be the one that was printed, with its label.
+        String key = Objects.requireNonNullElse(line, "").replaceFirst(".*key:", "");
+        JsonNode response = admin.post("/server_log/unlock", Map.of("recovery_key", key));
+        out.println("Fetching the accounts of key generations " + response.path("generations"));
     }
 }

@@ -2,7 +2,6 @@ package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -10,17 +9,18 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.wire.MediaId;
-import org.dunmore.weft.server.client.account.RestoredAccounts;
+import org.dunmore.weft.server.client.account.UnverifiedAccounts;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
+import org.dunmore.weft.server.storage.Lineage;
 import org.dunmore.weft.server.storage.OverlayStore;
-import org.dunmore.weft.server.storage.RunHistory.Relation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +30,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
 
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
     String copyLaterChanges() {
-        restored.applyWrites(RestoredAccounts::clearEventMarking);
+        restored.applyWrites(UnverifiedAccounts::deleteMarks);
         if (!Database.hasDatabase(directory)) {
             addUnlistedUploads();
             return formatWarning("there is no previous database");
@@ -58,45 +58,31 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
             addUnlistedUploads();
             return formatWarning("the previous data is not this server's");
         }
-        Relation relation = compareWithBackup(replaced);
-        boolean continues = relation == Relation.CONTINUATION || relation == Relation.PARTIAL_CONTINUATION;
+        boolean continues = replaced.getLineageId().equals(restored.getLineageId());
         // Separate batches, so that a damaged table costs only its own part.
         restored.applyWrites(target -> {
             source.copyPrefix(Table.REVOCATIONS.createKey(), target);
-            source.copyPrefix(Table.ERASURE_CODES.createKey(), target);
             copyDescriptors(source, target, continues);
         });
-        List<String> suspendedUserIds = new ArrayList<>();
+        LogInbox.copyRecords(source, identity.signingKey(), restored::applyWrites);
         restored.applyWrites(target -> {
+            source.copyPrefix(Table.UNVERIFIED_ACCOUNTS.createKey(), target);
             if (continues) {
-                RestoredAccounts.copyCredentials(source, target);
                 Memberships.copyLeaveCancellations(source, target);
-                // The clients of the kept logins go on using their filter IDs.
-                source.copyPrefix(Table.FILTERS.createKey(), target);
-                replaced.getHistory().replaceHistory(target, replaced.mayLackWrites());
-            } else if (relation == Relation.DIVERGED) {
-                suspendedUserIds.addAll(RestoredAccounts.copyRestrictions(source, target));
             }
         });
-        if (relation == Relation.PREDECESSOR) {
-            return formatWarning("the previous data is older than the backup");
-        }
         Set<MediaId> backupUploadIds = Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig));
         restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
         restored.applyWrites(target -> source.copyPrefix(Table.MEDIA_DELETIONS.createKey(), target));
         addUnlistedUploads();
         removeErasedUploads(source, backupUploadIds);
-        restored.applyWrites(target -> source.copyPrefix(Table.USER_ROOMS.createKey(), target));
-        if (!continues) {
+        if (!continues || replaced.mayLackWrites()) {
             return formatWarning(
-                            "the previous data does not continue the backup, so only its deactivations, suspensions,"
-                                    + " revocations, erasure codes and uploads are kept")
-                    + formatSuspendedUsers(suspendedUserIds);
+                    "accounts, logins, tokens, revocations and uploads are kept from the previous data, but that may lack changes, because it is damaged,"
+                            + " of an earlier release, or does not continue the backup");
         }
-        return relation == Relation.CONTINUATION && !replaced.mayLackWrites()
-                ? "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data"
-                : formatWarning("accounts, logins, tokens, revocations and uploads are kept from the previous data, but"
-                        + " that may itself have lost changes");
+        restored.applyWrites(new Lineage(replaced.getLineageId(), true)::writeTo);
+        return "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data";
     }
 
     /** An upload that the backup lacks has either followed the backup, or was erased before it. */
@@ -126,29 +112,6 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                         roomId,
                         directory,
                         failure.toString()));
-    }
-
-    /** Where the sequence numbers of a format 5 backup leave the order open, the accounts must show it. */
-    private Relation compareWithBackup(Database replaced) {
-        Relation relation = replaced.getHistory().compareWith(restored.getHistory());
-        boolean isOrderKnown = relation == replaced.getHistory().compareWith(restored.getMaxHistory());
-        if (relation != Relation.PARTIAL_CONTINUATION) {
-            return isOrderKnown ? relation : Relation.DIVERGED;
-        }
-        KeyValueStore source = new OverlayStore(replaced);
-        KeyValueStore target = new OverlayStore(restored);
-        try {
-            // After a restore by a format 5 release, the data has the same run, and other writes raise its sequence
-            // number.
-            boolean continues = isOrderKnown
-                    ? RestoredAccounts.includesAccountsAndLogins(source, target)
-                    : RestoredAccounts.hasCurrentCredentials(source, target);
-            return continues && !RestoredAccounts.hasDeletedDevice(source, target) ? relation : Relation.DIVERGED;
-        } catch (RuntimeException e) {
-            // A damaged table must not prevent the copy of the revocations.
-            LOG.warn("cannot compare the accounts in {} with the backup", directory, e);
-            return Relation.DIVERGED;
-        }
     }
 
     /** Damage can remove the entry of an upload whose file is intact. */
@@ -181,17 +144,11 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         return ServerCertificate.readTrusted(new ByteReader(descriptor)).generation();
     }
 
-    private static String formatSuspendedUsers(List<String> userIds) {
-        return userIds.isEmpty()
-                ? ""
-                : "\nWarning: these users are suspended, as they were in the previous data: "
-                        + String.join(", ", userIds) + ". \"weft user reactivate\" undoes that";
-    }
-
     private static String formatWarning(String reason) {
         return "\nWarning: " + reason
-                + ". Repeat each \"weft user deactivate\", \"weft user suspend\", \"weft user reset-password\","
-                + " \"weft token delete\" and \"weft key announce-revocation\" that followed the backup. Later password"
-                + " changes, logouts and reactivations may be undone too";
+                + ".\nChanges of accounts return from other servers, unless none had a copy. In that case,"
+                + " old passwords and logins are valid again. Repeat each \"weft user deactivate\", \"weft user suspend\","
+                + " \"weft user reset-password\" and \"weft token delete\" that has not returned, and each"
+                + " \"weft key announce-revocation\" that followed the backup";
     }
 }

@@ -79,7 +79,9 @@ public final class ClientApi {
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
         AccountData accountData = new AccountData(
-                context.store(), stream, (userId, roomId) -> getTimeline().handleAccountData(userId, roomId));
+                context.gateway().getReplicatedStore(),
+                stream,
+                (userId, roomId) -> getTimeline().handleAccountData(userId, roomId));
         Receipts receipts = new Receipts(
                 context,
                 rooms,

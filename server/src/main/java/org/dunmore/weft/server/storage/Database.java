@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -51,14 +50,11 @@ public final class Database implements AutoCloseable {
 
     private static final int FORMAT_VERSION = 7;
 
-    /** From this version on, {@link RunHistory} tells a backup from a directory that has lost its {@link CommitMarker}. */
-    private static final int RUN_HISTORY_FORMAT_VERSION = 6;
+    /** From this version on, {@link Lineage} tells a backup from a directory that has lost its {@link CommitMarker}. */
+    private static final int LINEAGE_FORMAT_VERSION = 6;
 
     /** Data of this version is valid data of {@link #FORMAT_VERSION}, but has no {@link CommitMarker}. */
     static final int MIN_FORMAT_VERSION = 3;
-
-    /** The sequence number of a backup of this version includes the writes of its purge, which its source never had. */
-    private static final int PURGED_BACKUP_FORMAT_VERSION = 5;
 
     /** To avoid page faults a batch's memory is reused, unless it has grown beyond this. */
     private static final int MAX_REUSED_BATCH_BYTES = 1536 << 10;
@@ -97,8 +93,7 @@ public final class Database implements AutoCloseable {
     private final @Nullable Scrubber scrubber;
 
     private final boolean mirrored;
-    private final RunHistory history;
-    private final RunHistory maxHistory;
+    private final String lineageId;
     private final boolean copied;
     private final boolean mayLackWrites;
     private volatile boolean closing;
@@ -164,16 +159,7 @@ public final class Database implements AutoCloseable {
                 damage = directory.resolve(CommitMarker.FILE_NAME) + " is damaged or missing, so the write-ahead log"
                         + " cannot be checked: confirmed writes may be lost";
             }
-            long purgeWriteCount = mode == Mode.SERVE && version == PURGED_BACKUP_FORMAT_VERSION && isBackup(version)
-                    ? ValueMover.estimatePurgeWriteCount(this)
-                    : 0;
-            history = RunHistory.readFrom(
-                    new OverlayStore(this),
-                    Math.max(0, rocks.getLatestSequenceNumber() - purgeWriteCount),
-                    readDatabaseId());
-            maxHistory = purgeWriteCount == 0
-                    ? history
-                    : RunHistory.readFrom(new OverlayStore(this), rocks.getLatestSequenceNumber(), readDatabaseId());
+            lineageId = Lineage.readFrom(new OverlayStore(this)).id();
             copied = confirmed != null && isCopy(confirmed);
             mayLackWrites = damage != null || copied || (confirmed == null && version > 0);
             if (mode == Mode.SERVE) {
@@ -214,7 +200,7 @@ public final class Database implements AutoCloseable {
     /** Applies {@link #purgeDeletedData} to a copy of a checkpoint, which stays a backup. */
     public static void purgeBackup(Path directory) {
         try (Database database = new Database(directory, Mode.BUILD)) {
-            database.applyWrites(database.history::endRun);
+            database.applyWrites(new Lineage(database.lineageId, false)::writeTo);
             database.purgeDeletedData();
         }
     }
@@ -258,14 +244,9 @@ public final class Database implements AutoCloseable {
         return file;
     }
 
-    /** Returns the history at the time of opening. */
-    public RunHistory getHistory() {
-        return history;
-    }
-
-    /** Returns the upper bound of the history of a format 5 backup, whose lower bound is {@link #getHistory}. */
-    public RunHistory getMaxHistory() {
-        return maxHistory;
+    /** Returns the ID of the {@link Lineage} at the time of opening. */
+    public String getLineageId() {
+        return lineageId;
     }
 
     /** Returns whether the directory, at the time of opening, was damaged, a backup or a copy. */
@@ -663,14 +644,6 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** An opening for writes recreates the file IDENTITY from the manifest. */
-    private String readDatabaseId() throws IOException {
-        Path file = directory.resolve("IDENTITY");
-        return Files.exists(file)
-                ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
-                : "";
-    }
-
     private boolean isCopy(CommitMarker.Content confirmed) throws IOException {
         return !Files.exists(directory.resolve("IDENTITY"))
                 || confirmed.directoryStamp() != CommitMarker.readDirectoryStamp(directory);
@@ -703,9 +676,9 @@ public final class Database implements AutoCloseable {
         if (version == 0) {
             return mode == Mode.VERIFY;
         }
-        return version >= RUN_HISTORY_FORMAT_VERSION
+        return version >= LINEAGE_FORMAT_VERSION
                 && hadIdentityFile
-                && RunHistory.hasOpenRun(new OverlayStore(this));
+                && Lineage.readFrom(new OverlayStore(this)).live();
     }
 
     /** A backup has no marker. */
@@ -720,7 +693,7 @@ public final class Database implements AutoCloseable {
         }
         boolean isBackup = isBackup(version);
         applyWrites(store -> {
-            history.startRun(store, mayLackWrites);
+            (mayLackWrites ? Lineage.createLineage() : new Lineage(lineageId, true)).writeTo(store);
             if (damage != null || isBackup) {
                 DataLoss.Cause cause = damage != null ? DataLoss.Cause.DAMAGED_LOG : DataLoss.Cause.RESTORED_BACKUP;
                 new DataLoss(cause, System.currentTimeMillis()).writeTo(store);

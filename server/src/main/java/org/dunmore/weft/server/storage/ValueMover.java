@@ -23,29 +23,6 @@ final class ValueMover {
         this.endFileNumber = endFileNumber;
     }
 
-    /**
-     * Returns an upper bound of the writes of a purge that was the last change of {@code database}. It has written each
-     * value that is in the value log, a last batch of each table that was too small for that log, and one deletion for each
-     * earlier file.
-     */
-    static long estimatePurgeWriteCount(Database database) {
-        long[] referenceCount = {0};
-        int[] maxFileNumber = {0};
-        for (Table table : ValueReference.TABLES) {
-            database.scanStoredValues(table.createKey(), table.createKey(-1), true, (key, stored) -> {
-                ValueReference reference = ValueReference.decode(key, stored);
-                if (reference != null) {
-                    referenceCount[0]++;
-                    maxFileNumber[0] = Math.max(maxFileNumber[0], reference.fileNumber());
-                }
-                return true;
-            });
-        }
-        return referenceCount[0]
-                + maxFileNumber[0]
-                + (long) ValueReference.TABLES.size() * ValueLog.MIN_BATCH_BYTES / ValueLog.MIN_VALUE_BYTES;
-    }
-
     /** Moves about {@link #STEP_BYTES}, and returns whether values may remain. */
     boolean runStep() {
         List<byte[]> keys = listNextKeys();

@@ -77,6 +77,8 @@ class RestoreAccessTest extends FederationFixture {
         List<String> expected = listAccessRows();
 
         runOn("north", "restore", directory.resolve("first"));
+        federation.startServer("north");
+        federation.stopServer("north");
         assertThat(listAccessRows()).isEqualTo(expected).hasSize(4);
     }
 
@@ -174,11 +176,14 @@ class RestoreAccessTest extends FederationFixture {
     @Test
     void restoreOverAnOlderSuspensionKeepsTheRoomsOfARecreatedAccount() throws Exception {
         JsonClient bob = addSouth();
+        federation.stopServer("south");
         runOn("north", "user", "suspend", "alice");
         federation.stopServer("north");
         Files.move(getDataDirectory(), directory.resolve("first-disk"));
         federation.startServer("north");
         federation.createAdminClient("north").post("/users", Map.of("username", "alice", "password", "alice-password"));
+        federation.startServer("south");
+        awaitEqualRooms();
         TrainingRun.joinRoom(logIn("alice", "alice-password"), roomId, "south");
         waitUntil(() -> isJoined(bob, "alice"));
         createBackup("second");
@@ -186,10 +191,10 @@ class RestoreAccessTest extends FederationFixture {
         DataDirectories.deleteDirectory(getDataDirectory());
         Files.move(directory.resolve("first-disk"), getDataDirectory());
 
-        assertThat(runOn("north", "restore", directory.resolve("second")))
-                .contains("in the previous data: @alice:north");
+        assertThat(runOn("north", "restore", directory.resolve("second"))).contains(WARNING);
 
         assertMembershipOutlastsASweep(bob);
+        assertThat(runOn("north", "user", "list")).contains("@alice:north (suspended)");
     }
 
     @Test

@@ -56,7 +56,7 @@ class UpgradeTest {
                     .forEach(entry -> assertIncludes(alice.get(entry.getKey()), entry.getValue(), entry.getKey()));
             assertSessionContinues(alice, expected);
             assertThat(alice.get("/sync").toString().contains("org.example.late"))
-                    .isNotEqualTo(fromBackup);
+                    .isTrue();
             assertNewServerReceivesHistoryAndInvite(federation, expected);
 
             LocalFederation.runCommand("backup", directory.resolve("new-backup"), "--config", config);

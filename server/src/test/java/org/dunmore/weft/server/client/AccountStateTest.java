@@ -17,10 +17,10 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.account.AccountState;
-import org.dunmore.weft.server.client.account.RestoredAccounts;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -199,8 +199,7 @@ class AccountStateTest {
         MemoryStore deactivated = createBackup();
         MemoryStore backup = isInBackup ? deactivated : suspended;
 
-        assertThat(RestoredAccounts.copyRestrictions(isInBackup ? suspended : deactivated, backup))
-                .isEmpty();
+        south.addReplacedLog(isInBackup ? suspended : deactivated, backup);
         startServer(backup);
         healAndSweep();
 
@@ -212,10 +211,10 @@ class AccountStateTest {
     @ValueSource(booleans = {false, true})
     void deactivationOfAnEarlierReleaseIsASuspension(boolean isInReplacedData) {
         String roomId = createPrivateRoomWithNurse();
-        MemoryStore earlierData = createBackup();
+        MemoryStore earlierData = ApiFixture.removeLog(createBackup());
         editNurseAccount(earlierData, account -> account.put("deactivated", true));
-        MemoryStore backup = createBackup();
-        assertThat(RestoredAccounts.copyRestrictions(earlierData, backup)).containsExactly(NURSE_ID);
+        MemoryStore backup = south.addReplacedLog(earlierData, ApiFixture.removeLog(createBackup()));
+        new DataLoss(DataLoss.Cause.RESTORED_BACKUP, 0).writeTo(backup);
 
         startServer(isInReplacedData ? backup : earlierData);
         healAndSweep();
@@ -363,7 +362,7 @@ class AccountStateTest {
     private void restoreBackup(MemoryStore backup) {
         MemoryStore restored = ApiFixture.copyStore(backup, new MemoryStore());
         ApiFixture.runOnLoop(() -> {
-            RestoredAccounts.copyCredentials(south.store, restored);
+            south.addReplacedLog(south.store, restored);
             south.storageAvailable = false;
         });
         uncomparedServerNames = List.of("north.test");

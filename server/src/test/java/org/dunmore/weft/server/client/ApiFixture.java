@@ -29,8 +29,10 @@ import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.ServerContext;
@@ -92,6 +94,21 @@ final class ApiFixture implements TimeSource, CommitGate {
         return target;
     }
 
+    /** Adds the server log of {@code replaced} to {@code backup}, as a restore does, and returns {@code backup}. */
+    MemoryStore addReplacedLog(MemoryStore replaced, MemoryStore backup) {
+        LogInbox.copyRecords(replaced, identity.signingKey(), writes -> writes.accept(backup));
+        return backup;
+    }
+
+    /** Returns a copy of {@code data} without the server log, as data format 6 stored it. */
+    static MemoryStore removeLog(MemoryStore data) {
+        MemoryStore copy = data.copy();
+        Stream.of(Table.values())
+                .filter(table -> table.name().startsWith("LOG_"))
+                .forEach(table -> copy.listKeys(table.createKey()).forEach(copy::delete));
+        return copy;
+    }
+
     /** Waits for the tasks that the event loop has scheduled for the next {@code delayMillis}. */
     static void awaitScheduledTasks(long delayMillis) {
         EVENT_LOOP.schedule(() -> {}, delayMillis, TimeUnit.MILLISECONDS).syncUninterruptibly();
@@ -122,6 +139,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 gateway,
                 this,
                 this));
+        LogInbox.mergeRecords(gateway.replicatedStore);
     }
 
     void restartServer() {

@@ -37,7 +37,13 @@ class CatchUpTest {
         boolean ready = true;
         volatile boolean lacksEvents;
         boolean hasKnownLoss;
+        boolean suspectsLoss;
         StoredEvent recoveredEvent;
+
+        @Override
+        public boolean isLossSuspected() {
+            return suspectsLoss;
+        }
 
         @Override
         public boolean isReady(RoomId roomId) {
@@ -137,7 +143,8 @@ class CatchUpTest {
     }
 
     @Test
-    void registrationWaitsBeforeALossIsKnown() {
+    void registrationWaitsBeforeASuspectedLossIsKnown() {
+        recovery.suspectsLoss = true;
         recovery.ready = false;
 
         server.getAnonymousUser().post("/register", "{'username':'carol'}").assertError(503, CATCHING_UP);

@@ -25,6 +25,7 @@ import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 
 /** Federation as the client API sees it, under a test's control. */
 final class FakeGateway implements RoomGateway {
@@ -43,6 +44,7 @@ final class FakeGateway implements RoomGateway {
 
     RecoveryGate recovery = new FinishedRecovery();
     ReplicatedStore replicatedStore;
+    boolean logVerified = true;
     int pendingEventCount;
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
@@ -56,6 +58,36 @@ final class FakeGateway implements RoomGateway {
     @Override
     public ReplicatedStore getReplicatedStore() {
         return replicatedStore;
+    }
+
+    @Override
+    public ServerLogGate getServerLog() {
+        return new ServerLogGate() {
+            @Override
+            public boolean areRowsReady() {
+                return true;
+            }
+
+            @Override
+            public boolean areRoomsReady() {
+                return true;
+            }
+
+            @Override
+            public boolean mayLackRows() {
+                return recovery.mayLackEvents(null) || !recovery.isReady(null);
+            }
+
+            @Override
+            public boolean isVerified() {
+                return logVerified;
+            }
+
+            @Override
+            public boolean hasUnreturnedRecords() {
+                return false;
+            }
+        };
     }
 
     @Override

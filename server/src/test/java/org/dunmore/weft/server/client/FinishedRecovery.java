@@ -59,11 +59,6 @@ public class FinishedRecovery implements RecoveryGate {
     }
 
     @Override
-    public boolean hasStartedAsNew() {
-        return false;
-    }
-
-    @Override
     public RecoveryStatus getStatus() {
         return new RecoveryStatus(null, false, 0, 0, List.of());
     }

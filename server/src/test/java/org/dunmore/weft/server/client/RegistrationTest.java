@@ -4,26 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
-import org.dunmore.weft.server.client.account.RestoredAccounts;
+import org.dunmore.weft.server.client.account.UnverifiedAccounts;
 import org.dunmore.weft.server.config.ServerConfig.Registration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegistrationTest {
-    private static final int LOSS_CHECK_MILLIS = 500;
-
     private final ApiFixture server = new ApiFixture("a.test");
     private final User anonymous = server.getAnonymousUser();
 
@@ -159,20 +155,14 @@ class RegistrationTest {
         assertThat(stranger.get("/rooms/" + roomId + "/state").status()).isNotEqualTo(200);
     }
 
-    /** Either the timestamps or a start without any known server show that the returned join is the earlier one. */
     @ParameterizedTest
-    @CsvSource({"1000, false", "-86400000, true"})
-    void lockOutlastsRestartsAndEndsWithAResetOfThePassword(long clockOffsetMillis, boolean startedAsNew) {
+    @ValueSource(longs = {1000, -86_400_000})
+    void lockOutlastsRestartsAndEndsWithAResetOfThePassword(long clockOffsetMillis) {
         User doctor = server.registerUser("doctor");
         String roomId = doctor.createRoom("{}");
         ApiFixture wiped = new ApiFixture("a.test");
         wiped.nowMillis += clockOffsetMillis;
-        wiped.gateway.recovery = new FinishedRecovery() {
-            @Override
-            public boolean hasStartedAsNew() {
-                return startedAsNew;
-            }
-        };
+        wiped.gateway.logVerified = false;
         User stranger = wiped.toUser(wiped.getAnonymousUser()
                 .post(
                         "/register",
@@ -230,35 +220,46 @@ class RegistrationTest {
         writer.nowMillis += 1000;
         String roomId = (isWrittenOnOtherData ? writer.registerUser("doctor") : user).createRoom("{}");
         if (isWrittenOnOtherData) {
-            RestoredAccounts.clearEventMarking(backup);
+            UnverifiedAccounts.deleteMarks(backup);
         }
 
         assertReturnedJoinLocksNothing(backup, writer, user, roomId);
     }
 
     @Test
-    void accountOfAWipedServerWithASlowClockIsLockedAfterARestart() {
-        assertAccountIsLockedDespiteASlowClock(wiped -> registerBeforeFirstContact(wiped, "doctor"));
-    }
-
-    @Test
-    void accountOfAWipedServerWithoutSeedsIsLockedIfAPeerHasShownTheWipe() {
-        assertAccountIsLockedDespiteASlowClock(wiped -> registerBeforeSuspectedLoss(wiped, "doctor"));
-    }
-
-    @Test
-    @ExpectedToFail("until a peer shows the wipe, a server without seeds looks like a new one")
     void accountOfAWipedServerWithoutSeedsAndWithASlowClockIsLockedAfterARestart() {
-        assertAccountIsLockedDespiteASlowClock(wiped -> wiped.registerUser("doctor"));
+        String roomId = server.registerUser("doctor").createRoom("{}");
+        ApiFixture wiped = new ApiFixture("a.test");
+        wiped.nowMillis -= 86_400_000;
+        User stranger = registerBeforeFirstContact(wiped, "doctor");
+        wiped.restartServer();
+
+        wiped.pullFrom(server, roomId);
+
+        stranger.get("/rooms/" + roomId + "/state").assertError(401, "M_UNKNOWN_TOKEN");
     }
 
     @Test
-    void returnedJoinThatFollowsASuspectedLossLocksNothing() {
-        User user = registerBeforeSuspectedLoss(server, "doctor");
-        MemoryStore snapshot = ApiFixture.copyStore(server.store, new MemoryStore());
-        String roomId = user.createRoom("{}");
+    void newServerRegistersWhileItComparesRooms() {
+        server.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean isReady(@Nullable RoomId roomId) {
+                return false;
+            }
 
-        assertReturnedJoinLocksNothing(snapshot, server, user, roomId);
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId roomId) {
+                return true;
+            }
+
+            @Override
+            public CompletableFuture<Boolean> awaitCondition(BooleanSupplier condition, long timeoutMillis) {
+                return CompletableFuture.completedFuture(condition.getAsBoolean());
+            }
+        };
+        server.restartServer();
+
+        server.registerUser("doctor").get("/account/whoami").assertOk();
     }
 
     @Test
@@ -266,23 +267,11 @@ class RegistrationTest {
         User user = server.registerUser("doctor");
         MemoryStore backup = ApiFixture.copyStore(server.store, new MemoryStore());
         String roomId = user.createRoom("{}");
-        registerBeforeSuspectedLoss(server, "nurse");
+        registerBeforeFirstContact(server, "nurse");
 
-        ApiFixture.runOnLoop(() -> RestoredAccounts.copyCredentials(server.store, backup));
+        ApiFixture.runOnLoop(() -> server.addReplacedLog(server.store, backup));
 
         assertReturnedJoinLocksNothing(backup, server, user, roomId);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void restoreOverAContinuationKeepsTheMarkOfARegistration(boolean hasSeeds) {
-        assertAccountIsLockedDespiteASlowClock(wiped -> {
-            User stranger = hasSeeds ? registerBeforeFirstContact(wiped, "doctor") : wiped.registerUser("doctor");
-            registerBeforeSuspectedLoss(wiped, "nurse");
-            MemoryStore replaced = ApiFixture.copyStore(wiped.store, new MemoryStore());
-            ApiFixture.runOnLoop(() -> RestoredAccounts.copyCredentials(replaced, wiped.store));
-            return stranger;
-        });
     }
 
     private void assertReturnedJoinLocksNothing(MemoryStore backup, ApiFixture writer, User user, String roomId) {
@@ -295,51 +284,12 @@ class RegistrationTest {
                 .assertOk();
     }
 
-    /** Registers on a server that started as new, and then lets it suspect a loss. */
-    private static User registerBeforeSuspectedLoss(ApiFixture fixture, String name) {
-        AtomicBoolean isLossSuspected = new AtomicBoolean();
-        fixture.gateway.recovery = new FinishedRecovery() {
-            @Override
-            public boolean hasStartedAsNew() {
-                return true;
-            }
-
-            @Override
-            public boolean isLossSuspected() {
-                return isLossSuspected.get();
-            }
-        };
-        ApiFixture.runOnLoop(fixture::restartServer);
-        User user = fixture.registerUser(name);
-        ApiFixture.runOnLoop(() -> isLossSuspected.set(true));
-        ApiFixture.awaitScheduledTasks(LOSS_CHECK_MILLIS);
-        fixture.gateway.recovery = new FinishedRecovery();
-        return user;
-    }
-
-    /** Registers while the server has seeds and has reached none. */
+    /** Registers before the disk has been compared with a replica, as on any new or wiped server. */
     private static User registerBeforeFirstContact(ApiFixture fixture, String name) {
-        fixture.gateway.recovery = new FinishedRecovery() {
-            @Override
-            public boolean mayLackEvents(@Nullable RoomId roomId) {
-                return true;
-            }
-        };
+        fixture.gateway.logVerified = false;
         User user = fixture.registerUser(name);
-        fixture.gateway.recovery = new FinishedRecovery();
+        fixture.gateway.logVerified = true;
         return user;
-    }
-
-    private void assertAccountIsLockedDespiteASlowClock(Function<ApiFixture, User> registerStranger) {
-        String roomId = server.registerUser("doctor").createRoom("{}");
-        ApiFixture wiped = new ApiFixture("a.test");
-        wiped.nowMillis -= 86_400_000;
-        User stranger = registerStranger.apply(wiped);
-        wiped.restartServer();
-
-        wiped.pullFrom(server, roomId);
-
-        assertThat(stranger.get("/rooms/" + roomId + "/state").status()).isNotEqualTo(200);
     }
 
     private static String createTokenRequest(String name, String token) {

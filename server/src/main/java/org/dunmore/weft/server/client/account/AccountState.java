@@ -27,7 +27,7 @@ public enum AccountState {
     ObjectNode writeTo(ObjectNode account) {
         account.remove(FORMAT_6_FIELD);
         if (this != ACTIVE) {
-            account.remove("argon2id");
+            account.remove(AccountMerge.PASSWORD_HASH);
         }
         return account.put(FIELD, name());
     }

@@ -8,12 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.PowerLevels;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -22,7 +21,6 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -32,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The users of this server and their passwords. Failures are {@link MatrixException}s. */
@@ -41,31 +38,8 @@ public final class Accounts {
     private static final String OPERATOR_CLIENT_ID = "operator";
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
 
-    private static final int LOSS_CHECK_MILLIS = 500;
-
-    /** Bounds {@link #UNMARKED_EVENT_IDS}. The return of a further such event locks its account. */
-    private static final int MAX_UNMARKED_EVENT_COUNT = 1024;
-
-    /** When a client registered the account. Absent once the operator has chosen the account's holder. */
-    private static final String REGISTRATION_MILLIS = "registration_ts";
-
-    /** Repeats that time in a member event whose timestamp precedes it, because the clock has stepped back. */
-    private static final String REGISTRATION_CONTENT_KEY = "org.dunmore.weft.registration_ts";
-
-    /** Set if the registration may follow a data loss. Every later own member event then repeats that time. */
-    static final String MARKS_EVENTS = "marks_events";
-
-    /** The own member events that the account wrote before {@link #MARKS_EVENTS} was set. */
-    private static final String UNMARKED_EVENT_IDS = "unmarked_event_ids";
-
-    /** Marks a password that data format 6 or later has set, so one that is newer than that of any format 5 backup. */
-    static final String PASSWORD_FORMAT = "password_format";
-
-    /** Marks an account that a client registered although a lost account had its user ID. */
-    private static final String LOCKED = "locked";
-
     /** The member events from before a reactivation by data format 6, which could give an account to another person. */
-    private static final String ENDED_EVENT_IDS = "ended_event_ids";
+    static final String ENDED_EVENT_IDS = "ended_event_ids";
 
     private final ServerContext context;
     private final Devices devices;
@@ -73,9 +47,8 @@ public final class Accounts {
     private final PasswordHasher hasher;
     private final Map<String, AccountState> statesByUser = new TreeMap<>();
     private final Map<String, Set<EventId>> endedEventIdsByUser = new HashMap<>();
-
-    /** The users whose registration follows all lost events, whatever the timestamps are. */
-    private final Set<String> registeredAfterLossUserIds = new HashSet<>();
+    private final Set<String> lockedUserIds = new TreeSet<>();
+    private final UnverifiedAccounts unverifiedAccounts;
 
     private Runnable deactivationListener = () -> {};
 
@@ -84,57 +57,54 @@ public final class Accounts {
         this.devices = devices;
         accounts = new JsonTable(context.store(), Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
-        boolean startedAsNew = context.gateway().getRecovery().hasStartedAsNew();
-        accounts.forEach(account -> {
-            String userId = account.get("user_id").stringValue();
-            statesByUser.put(userId, AccountState.readFrom(account));
-            account.path(ENDED_EVENT_IDS)
-                    .forEach(eventId -> endedEventIdsByUser
-                            .computeIfAbsent(userId, _ -> new HashSet<>())
-                            .add(EventId.parse(eventId.stringValue())));
-        });
-        // The restore of an earlier release kept the logins of the users whom it deactivated.
-        listUserIds(AccountState.SUSPENDED).forEach(userId -> devices.deleteAllDevices(userId, null));
+        unverifiedAccounts = new UnverifiedAccounts(context);
+        accounts.forEach(this::cacheAccount);
+        accounts.setResolver(context.gateway().getReplicatedStore(), AccountMerge::mergeAccounts);
+        accounts.addReturnListener(context.gateway().getReplicatedStore(), key -> handleReturnedAccount(key[0]));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
-        if (startedAsNew) {
-            registeredAfterLossUserIds.addAll(statesByUser.keySet());
-            markAccountsOnSuspectedLoss();
+    }
+
+    private void handleReturnedAccount(String userId) {
+        cacheAccount(getAccount(userId));
+        if (statesByUser.get(userId) == AccountState.DEACTIVATED || endedEventIdsByUser.containsKey(userId)) {
+            deactivationListener.run();
         }
     }
 
-    /** Once a server that started as new suspects a wipe, its accounts must follow the lost events after a restart too. */
-    private void markAccountsOnSuspectedLoss() {
-        if (!context.gateway().getRecovery().isLossSuspected()) {
-            var _ = context.eventLoop()
-                    .schedule(this::markAccountsOnSuspectedLoss, LOSS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-            return;
-        }
-        accounts.list().stream()
-                .filter(account -> account.has(REGISTRATION_MILLIS) && !account.has(MARKS_EVENTS))
-                .forEach(this::markAccount);
-    }
-
-    private void markAccount(ObjectNode account) {
+    private void cacheAccount(ObjectNode account) {
         String userId = account.get("user_id").stringValue();
-        ArrayNode eventIds = account.putArray(UNMARKED_EVENT_IDS);
-        for (Room room : context.rooms().getRooms()) {
-            for (StateEvent event = room.getCurrentState().get(EventTypes.MEMBER, userId);
-                    event != null && eventIds.size() < MAX_UNMARKED_EVENT_COUNT;
-                    event = event.getReplacedEvent()) {
-                if (event.getSender().equals(userId)) {
-                    eventIds.add(event.getId().toString());
-                }
-            }
+        statesByUser.put(userId, AccountState.readFrom(account));
+        account.path(ENDED_EVENT_IDS)
+                .forEach(eventId -> endedEventIdsByUser
+                        .computeIfAbsent(userId, _ -> new HashSet<>())
+                        .add(EventId.parse(eventId.stringValue())));
+        if (!account.has(AccountMerge.LOCKED) || statesByUser.get(userId) != AccountState.ACTIVE) {
+            lockedUserIds.remove(userId);
+        } else if (lockedUserIds.add(userId)) {
+            LOG.warn(
+                    "locked {}: after a data loss, its holder or its password is in doubt. \"weft user reset-password\" gives the account to its owner",
+                    userId);
         }
-        storeAccount(account.put(MARKS_EVENTS, true), null);
     }
 
-    /** Creates an account for the operator, even one that stored history names, and returns the user ID. */
+    /**
+     * Creates an account for the operator, even one that stored history names, and returns the user ID. After a data loss, it
+     * also succeeds without a change for an account that has returned with {@code password}.
+     */
     public CompletableFuture<String> createUser(String localpart, String password) {
         String userId = toUserId(localpart);
+        if (hasUser(userId) && context.gateway().getRecovery().isLossSuspected()) {
+            return verifyPassword(OPERATOR_CLIENT_ID, userId, password, () -> {})
+                    .thenApply(matches -> {
+                        if (!matches) {
+                            requireUnused(userId);
+                        }
+                        return userId;
+                    });
+        }
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
-            insertUser(createAccount(userId), passwordHash);
+            insertUser(AccountMerge.addGrant(createAccount(userId)), passwordHash);
             return userId;
         });
     }
@@ -156,8 +126,9 @@ public final class Accounts {
             if (state != expectedState) {
                 throw state.createError(userId);
             }
-            storeAccount(account.retain("user_id", ENDED_EVENT_IDS), passwordHash);
-            devices.deleteAllDevices(userId, null);
+            storeAccount(AccountMerge.addGrant(account), passwordHash);
+            unverifiedAccounts.removeUser(userId);
+            devices.deleteAllDevices(userId);
         });
     }
 
@@ -181,7 +152,7 @@ public final class Accounts {
 
     private void restrictUser(String userId, AccountState state) {
         storeAccount(state.writeTo(getAccount(userId)), null);
-        devices.deleteAllDevices(userId, null);
+        devices.deleteAllDevices(userId);
     }
 
     public void setDeactivationListener(Runnable listener) {
@@ -201,31 +172,17 @@ public final class Accounts {
                 || endedEventIdsByUser.getOrDefault(userId, Set.of()).contains(eventId);
     }
 
-    /** Returns {@code body}, with the fields that order a user's own member event after the account's registration. */
-    public EventBody addOrderFields(EventBody body) {
-        ObjectNode account = isOwnMemberEvent(body) ? accounts.find(body.sender()) : null;
-        if (account == null) {
-            return body;
-        }
-        ObjectNode fields = JsonFields.createObject();
-        if (account.has(REGISTRATION_MILLIS)
-                && (account.has(MARKS_EVENTS)
-                        || context.time().getWallMillis()
-                                < account.get(REGISTRATION_MILLIS).longValue())) {
-            fields.set(REGISTRATION_CONTENT_KEY, account.get(REGISTRATION_MILLIS));
-        }
-        ObjectNode content = fields.isEmpty() ? null : Json.parseObject(body.content());
-        if (content == null) {
-            return body;
-        }
-        byte[] encodedContent = JsonFields.serializeValue(content.setAll(fields));
-        JsonFields.requireSize("the event's content", encodedContent, EventBody.MAX_CONTENT_BYTES);
-        return new EventBody(body.sender(), body.type(), body.stateKey(), encodedContent);
+    /** Returns {@code body}, with the mark of {@link UnverifiedAccounts} if it needs one. */
+    public EventBody addRegistrationMark(EventBody body) {
+        return unverifiedAccounts.addMark(body);
     }
 
     public boolean isLocked(String userId) {
-        ObjectNode account = accounts.find(userId);
-        return account != null && account.has(LOCKED);
+        return lockedUserIds.contains(userId);
+    }
+
+    public List<String> listLockedUserIds() {
+        return List.copyOf(lockedUserIds);
     }
 
     /** Returns whether {@code userId} has an account that is not deactivated, and so can be a member of rooms. */
@@ -296,58 +253,22 @@ public final class Accounts {
 
     /** Creates an account for a client. Nobody can log in to it again if {@code passwordHash} is null. */
     void registerUser(String userId, @Nullable ObjectNode passwordHash) {
-        ObjectNode account =
-                createAccount(userId).put(REGISTRATION_MILLIS, context.time().getWallMillis());
-        insertUser(
-                context.gateway().getRecovery().mayLackEvents(null) ? account.put(MARKS_EVENTS, true) : account,
-                passwordHash);
-        registeredAfterLossUserIds.add(userId);
+        insertUser(createAccount(userId), passwordHash);
+        unverifiedAccounts.recordRegistration(userId);
     }
 
     private void insertUser(ObjectNode account, @Nullable ObjectNode passwordHash) {
         requireUnused(account.get("user_id").stringValue());
         ClientErrors.requireStorage(context);
+        Devices.replaceLoginEpoch(account);
         storeAccount(account, passwordHash);
     }
 
-    /** A lost member event from before a registration is that of another holder. */
     private void handleReturnedEvent(StoredEvent event) {
-        String userId = event.getSender();
-        ObjectNode account = accounts.find(userId);
-        if (account == null || account.has(LOCKED) || !isOwnMemberEvent(event.getBody())) {
-            return;
+        if (hasUser(event.getSender()) && unverifiedAccounts.isJoinOfOtherHolder(event.getBody())) {
+            storeAccount(getAccount(event.getSender()).put(AccountMerge.LOCKED, true), null);
+            devices.deleteAllDevices(event.getSender());
         }
-        if (account.has(REGISTRATION_MILLIS)
-                && (registeredAfterLossUserIds.contains(userId) || precedesRegistration(event, account))) {
-            LOG.warn(
-                    "locked {}: a lost account had this user ID, and its rooms are returning."
-                            + " \"weft user reset-password\" gives them to their owner",
-                    userId);
-            accounts.put(account.put(LOCKED, true), userId);
-            devices.deleteAllDevices(userId, null);
-        }
-    }
-
-    private static boolean precedesRegistration(StoredEvent event, ObjectNode account) {
-        long registrationMillis = account.get(REGISTRATION_MILLIS).longValue();
-        return (event.getTimestamp() < registrationMillis || requiresMark(event, account))
-                && Contents.parseContent(event.getBody())
-                                .path(REGISTRATION_CONTENT_KEY)
-                                .longValue(-1)
-                        != registrationMillis;
-    }
-
-    private static boolean requiresMark(StoredEvent event, ObjectNode account) {
-        return account.has(MARKS_EVENTS)
-                && event.getBody().erasure() == null
-                && account.path(UNMARKED_EVENT_IDS)
-                        .valueStream()
-                        .map(JsonNode::stringValue)
-                        .noneMatch(event.getId().toString()::equals);
-    }
-
-    private static boolean isOwnMemberEvent(EventBody body) {
-        return body.type().equals(EventTypes.MEMBER) && body.sender().equals(body.stateKey());
     }
 
     /** Fails if the password is replaced while the hash is computed, so that a user cannot undo an operator's reset. */
@@ -371,7 +292,7 @@ public final class Accounts {
                 .thenApply(matches -> {
                     if (matches && isLocked(userId)) {
                         throw MatrixException.createForbiddenError(
-                                "the account is locked, because a lost account had its user ID; ask the server's operator");
+                                "the account is locked, because a data loss has left its holder or password in doubt; ask the server's operator");
                     }
                     return matches && Objects.equals(passwordHash, findPasswordHash(userId));
                 });
@@ -379,21 +300,20 @@ public final class Accounts {
 
     private @Nullable JsonNode findPasswordHash(String userId) {
         ObjectNode account = accounts.find(userId);
-        return account == null ? null : account.get("argon2id");
+        return account == null ? null : account.get(AccountMerge.PASSWORD_HASH);
     }
 
     private void storeAccount(ObjectNode account, @Nullable ObjectNode passwordHash) {
         String userId = account.get("user_id").stringValue();
-        accounts.put(
-                passwordHash == null ? account : account.put(PASSWORD_FORMAT, 6).set("argon2id", passwordHash), userId);
-        statesByUser.put(userId, AccountState.readFrom(account));
+        accounts.put(passwordHash == null ? account : account.set(AccountMerge.PASSWORD_HASH, passwordHash), userId);
+        cacheAccount(account);
     }
 
     private ObjectNode getAccount(String userId) {
         return Objects.requireNonNull(accounts.find(userId));
     }
 
-    static ObjectNode createAccount(String userId) {
+    private static ObjectNode createAccount(String userId) {
         return JsonFields.createObject().put("user_id", userId);
     }
 

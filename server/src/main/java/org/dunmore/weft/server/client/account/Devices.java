@@ -1,15 +1,19 @@
 package org.dunmore.weft.server.client.account;
 
+import static java.util.Objects.requireNonNull;
+
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.server.client.common.Counter;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
@@ -18,12 +22,21 @@ import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Devices and their access tokens. A device has one token, of which the store holds only the hash. */
+/**
+ * Devices and their access tokens. A device has one token, of which the store holds only the hash.
+ *
+ * <p>A device is valid only while it has its account's login epoch. A change of the password and a logout of all devices
+ * replace the epoch, and so also end the logins that a data loss has hidden from them.
+ */
 public final class Devices {
     /** A further login deletes the device with the oldest login. */
     static final int MAX_DEVICES_PER_USER = 100;
 
-    static final String COUNTER_NAME = "device";
+    private static final String LOGIN_EPOCH = "login_epoch";
+    private static final int LOGIN_EPOCH_BYTES = 8;
+
+    /** Device numbers identify transactions. They are random, so that a restored server repeats none. */
+    private static final long DEVICE_NUMBER_BOUND = 1L << 56;
 
     private static final int MAX_CACHED_SESSIONS = 16_384;
     private static final int TOKEN_BYTES = 24;
@@ -31,17 +44,29 @@ public final class Devices {
 
     private final JsonTable devices;
     private final JsonTable tokens;
-    private final Counter deviceNumbers;
+    private final JsonTable accounts;
+    private final RoomGateway gateway;
+    private final SecureRandom random = new SecureRandom();
     private final Map<String, Session> sessionsByTokenHash = new LruMap<>(MAX_CACHED_SESSIONS);
 
     public Devices(ServerContext context) {
-        this(context.store());
+        gateway = context.gateway();
+        devices = new JsonTable(context.store(), Table.DEVICES);
+        tokens = new JsonTable(context.store(), Table.ACCESS_TOKENS);
+        accounts = new JsonTable(context.store(), Table.ACCOUNTS);
+        devices.setResolver(gateway.getReplicatedStore(), (preferred, _, _) -> preferred);
+        for (JsonTable table : List.of(devices, tokens, accounts)) {
+            table.addReturnListener(gateway.getReplicatedStore(), _ -> sessionsByTokenHash.clear());
+        }
     }
 
-    Devices(KeyValueStore store) {
-        devices = new JsonTable(store, Table.DEVICES);
-        tokens = new JsonTable(store, Table.ACCESS_TOKENS);
-        deviceNumbers = new Counter(store, COUNTER_NAME);
+    /** Returns the epoch of an account or a device. Data format 6 or earlier stored none. */
+    static String getLoginEpoch(ObjectNode row) {
+        return row.path(LOGIN_EPOCH).stringValue("");
+    }
+
+    static void replaceLoginEpoch(ObjectNode account) {
+        account.put(LOGIN_EPOCH, Secrets.createToken(LOGIN_EPOCH_BYTES));
     }
 
     /** Returns the session of the request's access token, or throws {@link MatrixException}. */
@@ -51,35 +76,62 @@ public final class Devices {
 
     /** Returns the session of the access token with {@code tokenHash}, or throws {@link MatrixException}. */
     Session getSession(String tokenHash) {
-        return sessionsByTokenHash.computeIfAbsent(tokenHash, _ -> {
-            ObjectNode token = tokens.find(tokenHash);
-            if (token == null) {
-                throw new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is not valid");
-            }
-            return new Session(
-                    token.get("user_id").stringValue(),
-                    token.get("device_id").stringValue(),
-                    token.get("number").longValue(),
-                    tokenHash);
-        });
+        return sessionsByTokenHash.computeIfAbsent(tokenHash, this::loadSession);
+    }
+
+    private Session loadSession(String tokenHash) {
+        ObjectNode token = getSessionRow(tokens, tokenHash);
+        String userId = token.get("user_id").stringValue();
+        String deviceId = token.get("device_id").stringValue();
+        ObjectNode device = getSessionRow(devices, userId, deviceId);
+        if (!device.get("token_hash").stringValue().equals(tokenHash)
+                || !isValid(device, getSessionRow(accounts, userId))) {
+            throw createTokenError(gateway.getServerLog().hasUnreturnedRecords());
+        }
+        return new Session(userId, deviceId, token.get("number").longValue(), tokenHash);
+    }
+
+    private ObjectNode getSessionRow(JsonTable table, String... key) {
+        ObjectNode row = table.find(key);
+        if (row == null) {
+            throw createTokenError(!gateway.getReplicatedStore().hasDeletion(table.encodeKey(key)));
+        }
+        return row;
+    }
+
+    /** A client discards its session and its local data after a 401, so a login that can still return gets a 503. */
+    private MatrixException createTokenError(boolean mayResultFromLoss) {
+        return mayResultFromLoss && gateway.getServerLog().mayLackRows()
+                ? ClientErrors.createCatchingUpError("logins", "retry later, or log in again")
+                : new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is not valid");
+    }
+
+    private static boolean isValid(ObjectNode device, @Nullable ObjectNode account) {
+        return account != null
+                && AccountState.readFrom(account) == AccountState.ACTIVE
+                && !account.has(AccountMerge.LOCKED)
+                && getLoginEpoch(account).equals(getLoginEpoch(device));
     }
 
     /** Issues a token, which replaces that of an existing device, and returns the body of a login response. */
     ObjectNode logIn(String userId, DeviceOptions options) {
         String deviceId = Objects.requireNonNullElseGet(options.deviceId(), () -> Secrets.createToken(DEVICE_ID_BYTES));
-        long loginNumber = deviceNumbers.incrementAndGet();
+        List<ObjectNode> existing = devices.list(userId);
+        long loginNumber =
+                1 + existing.stream().mapToLong(Devices::getLoginNumber).max().orElse(0);
         ObjectNode device = devices.find(userId, deviceId);
         if (device != null) {
             revokeToken(device);
         } else {
-            deleteOldestDeviceIfFull(userId);
+            deleteOldestDeviceIfFull(userId, existing);
             device = JsonFields.createObject()
                     .put("device_id", deviceId)
-                    .put("number", loginNumber)
+                    .put("number", random.nextLong(DEVICE_NUMBER_BOUND))
                     .put("display_name", options.displayName());
         }
         String accessToken = Secrets.createToken(TOKEN_BYTES);
         String tokenHash = Secrets.hashToken(accessToken);
+        device.put(LOGIN_EPOCH, getLoginEpoch(requireNonNull(accounts.find(userId))));
         devices.put(device.put("token_hash", tokenHash).put("login_number", loginNumber), userId, deviceId);
         ObjectNode identity = JsonFields.createObject().put("user_id", userId).put("device_id", deviceId);
         tokens.put(identity.deepCopy().set("number", device.get("number")), tokenHash);
@@ -88,7 +140,7 @@ public final class Devices {
 
     /** Returns the devices in the form of the Matrix API. */
     List<ObjectNode> listDevices(String userId) {
-        return devices.list(userId).stream().map(Devices::renderDevice).toList();
+        return listValidDevices(userId).stream().map(Devices::renderDevice).toList();
     }
 
     boolean hasDevice(String userId, String deviceId) {
@@ -115,21 +167,43 @@ public final class Devices {
         }
     }
 
-    void deleteAllDevices(String userId, @Nullable String exceptDeviceId) {
-        devices.list(userId).stream()
-                .map(device -> device.get("device_id").stringValue())
-                .filter(deviceId -> !deviceId.equals(exceptDeviceId))
-                .forEach(deviceId -> deleteDevice(userId, deviceId));
+    void deleteAllDevices(String userId) {
+        startLoginEpoch(userId, _ -> false);
+    }
+
+    /** Ends all logins of the user, including unknown ones, except on the valid devices whose ID passes {@code keepsDevice}. */
+    void startLoginEpoch(String userId, Predicate<String> keepsDevice) {
+        List<ObjectNode> validDevices = listValidDevices(userId);
+        ObjectNode account = requireNonNull(accounts.find(userId));
+        replaceLoginEpoch(account);
+        accounts.put(account, userId);
+        for (ObjectNode device : devices.list(userId)) {
+            String deviceId = device.get("device_id").stringValue();
+            if (keepsDevice.test(deviceId) && validDevices.contains(device)) {
+                devices.put(device.put(LOGIN_EPOCH, getLoginEpoch(account)), userId, deviceId);
+            } else {
+                deleteDevice(userId, deviceId);
+            }
+        }
+    }
+
+    private List<ObjectNode> listValidDevices(String userId) {
+        ObjectNode account = accounts.find(userId);
+        return devices.list(userId).stream()
+                .filter(device -> isValid(device, account))
+                .toList();
+    }
+
+    private static long getLoginNumber(ObjectNode device) {
+        return device.path("login_number").longValue(0);
     }
 
     /** Data format 5 or earlier stored {@code login_ts} in place of {@code login_number}. */
-    private void deleteOldestDeviceIfFull(String userId) {
-        List<ObjectNode> existing = devices.list(userId);
+    private void deleteOldestDeviceIfFull(String userId, List<ObjectNode> existing) {
         if (existing.size() >= MAX_DEVICES_PER_USER) {
             ObjectNode oldest = Collections.min(
                     existing,
-                    Comparator.comparingLong((ObjectNode device) ->
-                                    device.path("login_number").longValue(0))
+                    Comparator.comparingLong(Devices::getLoginNumber)
                             .thenComparingLong(device -> device.path("login_ts").longValue(0)));
             deleteDevice(userId, oldest.get("device_id").stringValue());
         }
@@ -137,7 +211,7 @@ public final class Devices {
 
     private ObjectNode getStoredDevice(String userId, String deviceId) {
         ObjectNode device = devices.find(userId, deviceId);
-        if (device == null) {
+        if (device == null || !isValid(device, accounts.find(userId))) {
             throw MatrixException.createNotFoundError("the user has no device with this ID");
         }
         return device;

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.http.MatrixException;
@@ -75,7 +76,7 @@ public final class LoginEndpoints {
             return Response.EMPTY_OBJECT;
         });
         routes.addRoute("POST", "/logout/all", (_, session) -> {
-            devices.deleteAllDevices(session.userId(), null);
+            devices.deleteAllDevices(session.userId());
             return Response.EMPTY_OBJECT;
         });
         addDeviceRoutes(routes);
@@ -114,6 +115,12 @@ public final class LoginEndpoints {
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
         return verifyPassword(addressId, userId, listLoginLimits(addressId, userId, device.deviceId()), body)
                 .thenApply(matches -> {
+                    if (!matches
+                            && !accounts.hasUser(userId)
+                            && context.gateway().getRecovery().isLossSuspected()
+                            && context.gateway().getServerLog().mayLackRows()) {
+                        throw ClientErrors.createCatchingUpError("accounts", "retry later");
+                    }
                     if (!matches) {
                         throw MatrixException.createForbiddenError(WRONG_PASSWORD);
                     }
@@ -169,11 +176,9 @@ public final class LoginEndpoints {
         return runAfterPasswordCheck(
                 body,
                 session,
-                () -> accounts.changePassword(session.userId(), newPassword).thenRun(() -> {
-                    if (logsOutDevices) {
-                        devices.deleteAllDevices(session.userId(), session.deviceId());
-                    }
-                }));
+                () -> accounts.changePassword(session.userId(), newPassword)
+                        .thenRun(() -> devices.startLoginEpoch(
+                                session.userId(), deviceId -> !logsOutDevices || deviceId.equals(session.deviceId()))));
     }
 
     private Response renameDevice(Request request, Session session) {

@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -28,29 +26,33 @@ public final class RegistrationTokens {
     /** A token's age is unknown, and it is refused, while the clock is further than this before its creation. */
     private static final long MAX_CLOCK_STEP_MILLIS = 300_000;
 
-    /** Marks a token that data format 6 or later has created, so one that is newer than any format 5 backup. */
-    private static final String TOKEN_FORMAT = "token_format";
-
     private final ServerContext context;
     private final JsonTable tokens;
+
+    /** Not replicated, because each sweep rewrites it. */
+    private final JsonTable ages;
+
     private long lastSweepMillis;
 
     public RegistrationTokens(ServerContext context) {
         this.context = context;
         tokens = new JsonTable(context.store(), Table.REGISTRATION_TOKENS);
+        ages = new JsonTable(context.store(), Table.REGISTRATION_TOKEN_AGES);
+        tokens.setResolver(
+                context.gateway().getReplicatedStore(),
+                (preferred, other, _) -> other.get("remaining_uses").intValue()
+                                < preferred.get("remaining_uses").intValue()
+                        ? other
+                        : preferred);
+        tokens.addReturnListener(context.gateway().getReplicatedStore(), key -> {
+            if (!tokens.contains(key)) {
+                ages.delete(key);
+            }
+        });
         lastSweepMillis = context.time().getMonotonicMillis();
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(
                         this::sweepTokens, SWEEP_PERIOD_MILLIS, SWEEP_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    /** Returns the tokens in {@code store} that data format 5 or earlier created, without the field that a sweep adds. */
-    static Set<ObjectNode> readLegacyTokens(KeyValueStore store) {
-        return new JsonTable(store, Table.REGISTRATION_TOKENS)
-                .list().stream()
-                        .filter(entry -> !entry.has(TOKEN_FORMAT))
-                        .map(entry -> entry.without("age_ms"))
-                        .collect(Collectors.toSet());
     }
 
     public String createToken(int useCount, long lifetimeMillis) {
@@ -62,12 +64,11 @@ public final class RegistrationTokens {
         String token = Secrets.createToken(TOKEN_BYTES);
         tokens.put(
                 JsonFields.createObject()
-                        .put(TOKEN_FORMAT, 6)
                         .put("remaining_uses", useCount)
                         .put("created_ts", context.time().getWallMillis())
-                        .put("age_ms", lastSweepMillis - context.time().getMonotonicMillis())
                         .put("lifetime_ms", lifetimeMillis),
                 Secrets.hashToken(token));
+        storeAge(Secrets.hashToken(token), lastSweepMillis - context.time().getMonotonicMillis());
         return token;
     }
 
@@ -75,13 +76,13 @@ public final class RegistrationTokens {
     public boolean deleteToken(String token) {
         String tokenHash = Secrets.hashToken(token);
         boolean existed = tokens.contains(tokenHash);
-        tokens.delete(tokenHash);
+        deleteRows(tokenHash);
         return existed;
     }
 
     boolean isValid(String token) {
         ObjectNode entry = tokens.find(Secrets.hashToken(token));
-        if (entry != null && isExpired(entry)) {
+        if (entry != null && isExpired(Secrets.hashToken(token), entry)) {
             deleteToken(token);
             return false;
         }
@@ -99,24 +100,37 @@ public final class RegistrationTokens {
                         (key, _) -> tokenHashes.add(new ByteReader(key, 1, key.length).readTrustedString()));
         for (String tokenHash : tokenHashes) {
             ObjectNode entry = requireNonNull(tokens.find(tokenHash));
-            if (isExpired(entry)) {
-                tokens.delete(tokenHash);
+            if (isExpired(tokenHash, entry)) {
+                deleteRows(tokenHash);
             } else {
-                tokens.put(entry.put("age_ms", getAgeMillis(entry)), tokenHash);
+                storeAge(tokenHash, getAgeMillis(tokenHash, entry));
             }
         }
         lastSweepMillis = context.time().getMonotonicMillis();
     }
 
-    private boolean isExpired(ObjectNode entry) {
-        return getAgeMillis(entry) >= entry.get("lifetime_ms").longValue();
+    private void storeAge(String tokenHash, long ageMillis) {
+        ages.put(JsonFields.createObject().put("age_ms", ageMillis), tokenHash);
     }
 
-    /** {@code age_ms} is the age at {@link #lastSweepMillis}. Data format 5 or earlier did not store it. */
-    private long getAgeMillis(ObjectNode entry) {
+    private void deleteRows(String tokenHash) {
+        tokens.delete(tokenHash);
+        ages.delete(tokenHash);
+    }
+
+    private boolean isExpired(String tokenHash, ObjectNode entry) {
+        return getAgeMillis(tokenHash, entry) >= entry.get("lifetime_ms").longValue();
+    }
+
+    /** {@code age_ms} is the age at {@link #lastSweepMillis}. Data format 6 stored it in {@code entry}. */
+    private long getAgeMillis(String tokenHash, ObjectNode entry) {
         return Math.max(
                 getWallAgeMillis(entry),
-                entry.path("age_ms").longValue(0) + context.time().getMonotonicMillis() - lastSweepMillis);
+                Objects.requireNonNullElse(ages.find(tokenHash), entry)
+                                .path("age_ms")
+                                .longValue(0)
+                        + context.time().getMonotonicMillis()
+                        - lastSweepMillis);
     }
 
     private long getWallAgeMillis(ObjectNode entry) {
@@ -129,7 +143,7 @@ public final class RegistrationTokens {
         ObjectNode entry = requireNonNull(tokens.find(tokenHash));
         int remainingUses = entry.get("remaining_uses").intValue() - 1;
         if (remainingUses == 0) {
-            tokens.delete(tokenHash);
+            deleteRows(tokenHash);
         } else {
             tokens.put(entry.put("remaining_uses", remainingUses), tokenHash);
         }

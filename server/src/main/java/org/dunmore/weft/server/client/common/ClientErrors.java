@@ -7,6 +7,8 @@ import org.dunmore.weft.server.http.MatrixException;
 
 /** Errors that several endpoints share. */
 public final class ClientErrors {
+    private static final long CATCH_UP_RETRY_MILLIS = 1000;
+
     private ClientErrors() {}
 
     public static void requireStorage(ServerContext context) {
@@ -36,5 +38,14 @@ public final class ClientErrors {
                 };
             default -> exception;
         };
+    }
+
+    /** Returns the retryable error of a server that may lack {@code subject} after a data loss. */
+    public static MatrixException createCatchingUpError(String subject, String advice) {
+        return new MatrixException(
+                503,
+                "ORG.DUNMORE.WEFT_CATCHING_UP",
+                "the server is fetching " + subject + " that its disk lacks from other servers; " + advice,
+                CATCH_UP_RETRY_MILLIS);
     }
 }

@@ -3,8 +3,11 @@ package org.dunmore.weft.server.client.common;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.serverlog.Conflict;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.http.MatrixException;
@@ -62,7 +65,39 @@ public final class JsonTable {
         }
     }
 
-    private byte[] encodeKey(String[] parts) {
+    /** Registers a callback for the key of each row that the server log has changed or deleted. */
+    public void addReturnListener(ReplicatedStore log, Consumer<String[]> listener) {
+        log.addListener(table, key -> listener.accept(decodeKey(key)));
+    }
+
+    /** Lets a deletion win over a concurrent value, and {@code merger} decide between two values. */
+    public void setResolver(ReplicatedStore log, Merger merger) {
+        log.setResolver(table, conflict -> {
+            byte[] preferred = conflict.preferred();
+            byte[] other = conflict.other();
+            return (preferred == null || other == null)
+                    ? null
+                    : JsonFields.serializeValue(
+                            merger.mergeValues(decodeValue(preferred), decodeValue(other), conflict.authored()));
+        });
+    }
+
+    /** Merges the two values of a {@link Conflict}. */
+    @FunctionalInterface
+    public interface Merger {
+        ObjectNode mergeValues(ObjectNode preferred, ObjectNode other, boolean authored);
+    }
+
+    private static String[] decodeKey(byte[] key) {
+        ByteReader reader = new ByteReader(key, 1, key.length);
+        List<String> parts = new ArrayList<>();
+        while (reader.getRemaining() > 0) {
+            parts.add(reader.readTrustedString());
+        }
+        return parts.toArray(String[]::new);
+    }
+
+    public byte[] encodeKey(String... parts) {
         ByteWriter key = table.startKey();
         for (String part : parts) {
             key.writeString(part);

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,7 +69,7 @@ public final class Aliases {
             Room room = rooms.getReadableRoom(RoomAccess.parseRoomId(request), session.userId());
             return Response.fromJson(Map.of(
                     "aliases",
-                    aliasesByRoom.list(room.getId().toString()).stream()
+                    listIndexRows(room.getId()).stream()
                             .map(entry -> entry.get("alias"))
                             .toList()));
         });
@@ -144,7 +142,7 @@ public final class Aliases {
 
     /** Points this server's aliases of {@code roomId} to {@code successorId}. */
     void moveAliases(RoomId roomId, RoomId successorId) {
-        for (ObjectNode row : aliasesByRoom.list(roomId.toString())) {
+        for (ObjectNode row : listIndexRows(roomId)) {
             String alias = row.get("alias").stringValue();
             aliasesByRoom.delete(roomId.toString(), alias);
             storeAlias(alias, successorId, getEntry(alias).get("creator").stringValue());
@@ -156,7 +154,7 @@ public final class Aliases {
         validateAddedAliases(
                 RoomAccess.getStateContent(room, CANONICAL_ALIAS_TYPE, ""),
                 content,
-                alias -> aliasesByRoom.contains(room.getId().toString(), alias));
+                alias -> pointsToRoom(alias, room.getId()));
     }
 
     /** Like {@link #validateCanonicalAlias}, for a room that will be created with {@code newAlias}. */
@@ -209,14 +207,13 @@ public final class Aliases {
     private Response deleteAlias(Request request, Session session) {
         String alias = request.getPathParameter("alias");
         ObjectNode entry = getEntry(alias);
-        Room room = getRoom(entry);
         if (!entry.get("creator").stringValue().equals(session.userId())
-                && !canManageAddresses(room, session.userId())) {
+                && !canManageAddresses(getRoom(entry), session.userId())) {
             throw MatrixException.createForbiddenError(
                     "only its creator or a moderator of the room can delete an alias");
         }
         aliases.delete(alias);
-        aliasesByRoom.delete(room.getId().toString(), alias);
+        aliasesByRoom.delete(entry.get("room_id").stringValue(), alias);
         return Response.EMPTY_OBJECT;
     }
 
@@ -240,9 +237,25 @@ public final class Aliases {
         return entry;
     }
 
+    /** The row of an alias can return from the server log before its room does. */
     private Room getRoom(ObjectNode entry) {
-        return requireNonNull(
-                context.rooms().findRoom(RoomId.parse(entry.get("room_id").stringValue())));
+        Room room = context.rooms().findRoom(RoomId.parse(entry.get("room_id").stringValue()));
+        if (room == null) {
+            throw MatrixException.createNotFoundError("the server does not hold the room of this alias");
+        }
+        return room;
+    }
+
+    /** Omits the aliases that a concurrent change has pointed to another room. */
+    private List<ObjectNode> listIndexRows(RoomId roomId) {
+        return aliasesByRoom.list(roomId.toString()).stream()
+                .filter(row -> pointsToRoom(row.get("alias").stringValue(), roomId))
+                .toList();
+    }
+
+    private boolean pointsToRoom(String alias, RoomId roomId) {
+        ObjectNode entry = aliases.find(alias);
+        return entry != null && entry.get("room_id").stringValue().equals(roomId.toString());
     }
 
     private boolean isLocal(String alias) {

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
@@ -29,7 +30,6 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     /** Exceeds the timeout of a peer that delivers nothing, so that such a peer delays a request but does not fail it. */
     private static final long HELD_ROOM_TIMEOUT_MILLIS = 20_000;
 
-    private static final long RETRY_AFTER_MILLIS = 1000;
     private static final String ANONYMOUS_USER_ID = "";
     private static final int MAX_WAITING_REQUESTS_PER_USER = 256;
 
@@ -57,10 +57,11 @@ public final class CatchUpInterceptor implements Router.Interceptor {
             "voip");
 
     /** The waiting endpoints that take requests without an access token. */
-    private static final Set<String> PUBLIC_ENDPOINTS = Set.of("directory", "publicRooms", "register");
+    private static final Set<String> PUBLIC_ENDPOINTS = Set.of("directory", "publicRooms");
 
     private final ServerContext context;
     private final RecoveryGate recovery;
+    private final ServerLogGate serverLog;
     private final SessionRouter routes;
     private final Map<String, Integer> waitingCounts = new HashMap<>();
 
@@ -68,19 +69,65 @@ public final class CatchUpInterceptor implements Router.Interceptor {
         this.context = context;
         this.routes = routes;
         recovery = context.gateway().getRecovery();
+        serverLog = context.gateway().getServerLog();
     }
 
     @Override
     public CompletableFuture<Response> interceptRequest(Request request, Router.AsyncHandler handler) {
-        if ((recovery.isReady(null) && !recovery.mayLackEvents(null)) || isIndependent(request)) {
+        if (serverLog.areRowsReady()
+                || getSegment(request, ENDPOINT_INDEX).isEmpty()
+                || !request.getRawPath().startsWith("/_")) {
+            return awaitRooms(request, handler);
+        }
+        return awaitAccounts(request, serverLog::areRowsReady, "retry later")
+                .thenCompose(_ -> awaitRooms(request, handler));
+    }
+
+    /** A server without a sign of a loss answers after the timeout, because it is probably new. */
+    private CompletableFuture<Void> awaitAccounts(Request request, BooleanSupplier condition, String advice) {
+        String addressId = request.getAddressId(context.config().client().trustedProxies());
+        return awaitCondition(addressId, condition, WAIT_TIMEOUT_MILLIS).exceptionally(_ -> {
+            if (recovery.isLossSuspected() || !knowsAllUserIds()) {
+                throw ClientErrors.createCatchingUpError("accounts", advice);
+            }
+            return null;
+        });
+    }
+
+    /** Without a replica, any server that is not yet compared may hold a room that reserves the ID of a lost account. */
+    private boolean knowsAllUserIds() {
+        return !serverLog.mayLackRows()
+                || !(serverLog.hasUnreturnedRecords()
+                        || recovery.getStatus().recovering()
+                        || (recovery.isLossSuspected() && !recovery.isReady(null)));
+    }
+
+    private boolean isReady(@Nullable RoomId roomId) {
+        return recovery.isReady(roomId) && (serverLog.areRoomsReady() || hasOtherServer(roomId));
+    }
+
+    private boolean mayLackEvents(@Nullable RoomId roomId) {
+        return recovery.mayLackEvents(roomId) || (serverLog.hasUnreturnedRecords() && !hasOtherServer(roomId));
+    }
+
+    private boolean hasOtherServer(@Nullable RoomId roomId) {
+        Room room = roomId == null ? null : context.rooms().findRoom(roomId);
+        return room != null && room.getServers().getJoinedServers().size() > 1;
+    }
+
+    private CompletableFuture<Response> awaitRooms(Request request, Router.AsyncHandler handler) {
+        if ((isReady(null) && !mayLackEvents(null)) || isIndependent(request)) {
             return handler.handleRequest(request);
+        }
+        if (getSegment(request, ENDPOINT_INDEX).equals("register")) {
+            return awaitAccounts(
+                            request, this::knowsAllUserIds, "retry later, or ask the server's operator for an account")
+                    .thenCompose(_ -> handler.handleRequest(request));
         }
         RoomId roomId = findRoomId(request);
         String userId = identifyUser(request);
         boolean held = roomId != null && context.rooms().findRoom(roomId) != null;
-        return awaitCondition(
-                        userId, () -> recovery.isReady(roomId), held ? HELD_ROOM_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS)
-                .thenCompose(_ -> awaitReservedNames(request))
+        return awaitCondition(userId, () -> isReady(roomId), held ? HELD_ROOM_TIMEOUT_MILLIS : WAIT_TIMEOUT_MILLIS)
                 .thenCompose(_ -> handler.handleRequest(request))
                 .exceptionallyCompose(failure -> {
                     BooleanSupplier isFinal = () -> !mayResultFromLoss(request, roomId, userId, failure);
@@ -91,24 +138,12 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                 });
     }
 
-    /** After a known loss, any uncompared server may hold a room that reserves the user ID of a lost account. */
-    private CompletableFuture<Void> awaitReservedNames(Request request) {
-        BooleanSupplier knowsAllNames =
-                () -> !recovery.mayLackEvents(null) || !recovery.getStatus().recovering();
-        return getSegment(request, ENDPOINT_INDEX).equals("register")
-                ? awaitCondition(ANONYMOUS_USER_ID, knowsAllNames, WAIT_TIMEOUT_MILLIS)
-                        .exceptionally(_ -> {
-                            throw createCatchingUpError("retry later, or ask the server's operator for an account");
-                        })
-                : CompletableFuture.completedFuture(null);
-    }
-
     private CompletableFuture<Void> awaitCondition(String userId, BooleanSupplier condition, long timeoutMillis) {
         if (condition.getAsBoolean()) {
             return CompletableFuture.completedFuture(null);
         }
         if (waitingCounts.getOrDefault(userId, 0) >= MAX_WAITING_REQUESTS_PER_USER) {
-            throw createCatchingUpError("retry later");
+            return CompletableFuture.failedFuture(ClientErrors.createCatchingUpError("rooms", "retry later"));
         }
         waitingCounts.merge(userId, 1, Integer::sum);
         return recovery.awaitCondition(condition, timeoutMillis)
@@ -116,7 +151,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                         ready -> {
                             waitingCounts.computeIfPresent(userId, (_, count) -> count == 1 ? null : count - 1);
                             if (!ready) {
-                                throw createCatchingUpError("retry later");
+                                throw ClientErrors.createCatchingUpError("rooms", "retry later");
                             }
                         },
                         context.eventLoop());
@@ -129,7 +164,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
                 ? error.getErrorCode()
                 : "";
         boolean forbidden = errorCode.equals("M_FORBIDDEN");
-        if (!(forbidden || errorCode.equals("M_NOT_FOUND")) || !recovery.mayLackEvents(roomId)) {
+        if (!(forbidden || errorCode.equals("M_NOT_FOUND")) || !mayLackEvents(roomId)) {
             return false;
         }
         String endpoint = getSegment(request, ENDPOINT_INDEX);
@@ -193,13 +228,5 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     private static String getSegment(Request request, int index) {
         String[] segments = request.getRawPath().split("/", -1);
         return index < segments.length ? segments[index] : "";
-    }
-
-    private static MatrixException createCatchingUpError(String advice) {
-        return new MatrixException(
-                503,
-                "ORG.DUNMORE.WEFT_CATCHING_UP",
-                "the server is fetching rooms that its disk lacks from other servers; " + advice,
-                RETRY_AFTER_MILLIS);
     }
 }

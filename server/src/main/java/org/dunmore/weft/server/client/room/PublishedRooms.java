@@ -50,6 +50,9 @@ final class PublishedRooms {
         this.views = views;
         table = new JsonTable(context.store(), Table.PUBLISHED_ROOMS);
         table.forEach(row -> entriesByRoomId.computeIfAbsent(row.get("room_id").stringValue(), Entry::new));
+        table.addReturnListener(
+                context.gateway().getReplicatedStore(),
+                key -> entriesByRoomId.compute(key[0], (roomId, _) -> table.contains(key) ? new Entry(roomId) : null));
     }
 
     boolean isPublished(RoomId roomId) {

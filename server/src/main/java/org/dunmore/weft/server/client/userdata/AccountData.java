@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -40,6 +40,10 @@ public final class AccountData {
     private static final int MAX_CACHED_USERS = 16_384;
 
     private final JsonTable entries;
+
+    /** The stream position of each entry. It is not replicated, because the stream belongs to one disk. */
+    private final JsonTable positions;
+
     private final Counter stream;
     private final BiConsumer<String, @Nullable RoomId> changeListener;
     /** Lets a sync skip the store if the user changed nothing. */
@@ -49,8 +53,13 @@ public final class AccountData {
     private record Usage(long latestPosition, int byteCount) {}
 
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
-    public AccountData(KeyValueStore store, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
+    public AccountData(ReplicatedStore store, Counter stream, BiConsumer<String, @Nullable RoomId> changeListener) {
         entries = new JsonTable(store, Table.ACCOUNT_DATA);
+        positions = new JsonTable(store, Table.ACCOUNT_DATA_POSITIONS);
+        entries.addReturnListener(store, key -> {
+            usagesByUser.remove(key[0]);
+            publishChange(key[0], key[1], key[2], stream.incrementAndGet());
+        });
         this.stream = stream;
         this.changeListener = changeListener;
     }
@@ -75,15 +84,18 @@ public final class AccountData {
         if (getUsage(userId).latestPosition <= sincePosition) {
             return List.of();
         }
+        String scope = room == null ? GLOBAL_SCOPE : room.getId().toString();
         List<byte[]> events = new ArrayList<>();
         entries.forEach(
                 entry -> {
-                    if (getPosition(entry) > sincePosition) {
+                    ObjectNode stamp =
+                            positions.find(userId, scope, entry.get("type").stringValue());
+                    if (getPosition(stamp != null ? stamp : entry) > sincePosition) {
                         events.add(renderEvent(entry));
                     }
                 },
                 userId,
-                room == null ? GLOBAL_SCOPE : room.getId().toString());
+                scope);
         return events;
     }
 
@@ -147,8 +159,13 @@ public final class AccountData {
                     "the user's account data would have " + byteCount + " bytes; the limit is " + MAX_BYTES_PER_USER);
         }
         long position = stream.incrementAndGet();
-        entries.put(entry.put("position", position), userId, scope, type);
+        entries.put(entry, userId, scope, type);
         usagesByUser.put(userId, new Usage(position, byteCount));
+        publishChange(userId, scope, type, position);
+    }
+
+    private void publishChange(String userId, String scope, String type, long position) {
+        positions.put(JsonFields.createObject().put("position", position), userId, scope, type);
         changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));
     }
 
@@ -200,7 +217,14 @@ public final class AccountData {
 
     private Usage getUsage(String userId) {
         return usagesByUser.computeIfAbsent(userId, _ -> {
-            Usage[] usage = {new Usage(0, 0)};
+            Usage[] usage = {
+                new Usage(
+                        positions.list(userId).stream()
+                                .mapToLong(AccountData::getPosition)
+                                .max()
+                                .orElse(0),
+                        0)
+            };
             entries.forEach(
                     entry -> usage[0] = new Usage(
                             Math.max(usage[0].latestPosition, getPosition(entry)),
@@ -214,8 +238,9 @@ public final class AccountData {
         return JsonFields.serializeValue(JsonFields.createObject().setAll(entry).retain("type", "content"));
     }
 
-    private static long getPosition(ObjectNode entry) {
-        return entry.get("position").longValue();
+    /** Data format 6 or earlier stored the position in the entry. One that damage has removed counts as the first. */
+    private static long getPosition(ObjectNode row) {
+        return row.path("position").longValue(1);
     }
 
     private static String parseScope(Request request) {

@@ -1,0 +1,79 @@
+package org.dunmore.weft.federation.serverlog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.BiConsumer;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.reconcile.OfflinePackImport;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Imports returned chunks into their rooms, in passes. A chunk that lacks a part or a predecessor waits for a later pass. */
+final class ChunkImporter {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkImporter.class);
+
+    private final NodeContext context;
+    private final ChunkIndex index;
+    private final Replicator replicator;
+    private final BiConsumer<Room, RoomChunk> importListener;
+    private boolean passDue;
+    private @Nullable RoomChunk currentChunk;
+    private @Nullable OfflinePackImport currentImport;
+
+    /** {@code importListener} gets each chunk whose events are all in the room, in the task that stored them. */
+    ChunkImporter(
+            NodeContext context, ChunkIndex index, Replicator replicator, BiConsumer<Room, RoomChunk> importListener) {
+        this.context = context;
+        this.index = index;
+        this.replicator = replicator;
+        this.importListener = importListener;
+    }
+
+    void requestPass() {
+        passDue = true;
+    }
+
+    boolean hasWork() {
+        return passDue || currentChunk != null;
+    }
+
+    void runSlice() {
+        if (currentImport == null) {
+            passDue &= currentChunk != null;
+            currentChunk = index.findNextReturned(currentChunk);
+            if (currentChunk != null) {
+                startImport(currentChunk);
+            }
+        } else if (!currentImport.runSlice()) {
+            RoomChunk chunk = requireNonNull(currentChunk);
+            String failure = currentImport.getFailure();
+            currentImport = null;
+            if (failure == null) {
+                finishImport(chunk);
+            } else {
+                LOG.debug("Cannot yet import {}: {}", chunk, failure);
+            }
+        }
+    }
+
+    private void startImport(RoomChunk chunk) {
+        Room room = context.rooms().findRoom(chunk.roomId());
+        if (room != null && chunk.matchesRoom(room)) {
+            finishImport(chunk);
+        } else if (chunk.startPosition() <= (room == null ? 0 : room.getLength())) {
+            byte[] pack = chunk.readPack(context.store());
+            if (pack != null) {
+                currentImport =
+                        new OfflinePackImport(replicator.openReplica(chunk.roomId()), context.getServerName(), pack);
+            }
+        }
+    }
+
+    private void finishImport(RoomChunk chunk) {
+        index.removeReturned(chunk);
+        importListener.accept(requireNonNull(context.rooms().findRoom(chunk.roomId())), chunk);
+    }
+}

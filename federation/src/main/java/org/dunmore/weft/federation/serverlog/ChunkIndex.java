@@ -1,0 +1,124 @@
+package org.dunmore.weft.federation.serverlog;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
+
+/** Which chunk holds which positions of a room on this disk, and which chunks have returned and await their import. */
+record ChunkIndex(KeyValueStore store) {
+    // The sections of Table.ROOM_ARCHIVE.
+    private static final int INITIALIZED = 0;
+    private static final int RETURNED = 1;
+    private static final int CHUNKS = 2;
+    private static final int GAPS = 3;
+
+    /** Positions whose chunk was deleted, and that a new one must cover. */
+    record Gap(int startPosition, int endPosition) {}
+
+    /** Treats every chunk as returned if this table is new. The rebuild of a damaged store drops it, and changes positions. */
+    void initializeIndex() {
+        if (store.get(Table.ROOM_ARCHIVE.createKey(INITIALIZED)) == null) {
+            store.listKeys(Table.ROOM_CHUNKS.createKey()).forEach(key -> addReturned(RoomChunk.fromPartKey(key)));
+            store.put(Table.ROOM_ARCHIVE.createKey(INITIALIZED), new byte[0]);
+        }
+    }
+
+    void addReturned(RoomChunk chunk) {
+        store.put(createReturnedKey(chunk), new byte[0]);
+    }
+
+    void removeReturned(RoomChunk chunk) {
+        store.delete(createReturnedKey(chunk));
+    }
+
+    /** Returns the returned chunk that follows {@code previous} in the order of start positions, or the first one. */
+    @Nullable
+    RoomChunk findNextReturned(@Nullable RoomChunk previous) {
+        byte[] prefix = Table.ROOM_ARCHIVE.createKey(RETURNED);
+        byte[] startKey = previous == null
+                ? prefix
+                : new ByteWriter()
+                        .writeBytes(createReturnedKey(previous))
+                        .writeByte(0)
+                        .toByteArray();
+        return store.listKeys(startKey, Table.ROOM_ARCHIVE.createKey(RETURNED + 1), 1).stream()
+                .map(key -> RoomChunk.read(new ByteReader(key, prefix.length, key.length)))
+                .findAny()
+                .orElse(null);
+    }
+
+    void addChunk(Room room, RoomChunk chunk) {
+        store.put(
+                createKey(CHUNKS, room, chunk.startPosition()),
+                chunk.write(new ByteWriter()).toByteArray());
+    }
+
+    /** Returns up to {@code maxCount} of the last chunks that start before {@code position}, descending. */
+    List<RoomChunk> listChunksBefore(Room room, int position, int maxCount) {
+        List<RoomChunk> chunks = new ArrayList<>();
+        store.scanBackward(
+                createKey(CHUNKS, room, 0),
+                createKey(CHUNKS, room, position),
+                (_, value) -> chunks.add(RoomChunk.read(new ByteReader(value))) && chunks.size() < maxCount);
+        return chunks;
+    }
+
+    /** Deletes the consecutive {@code chunks}, which are in descending order, and leaves one gap. */
+    void replaceByGap(Room room, List<RoomChunk> chunks) {
+        for (RoomChunk chunk : chunks) {
+            chunk.deleteParts(store);
+            store.delete(createKey(CHUNKS, room, chunk.startPosition()));
+        }
+        addGap(room, new Gap(chunks.getLast().startPosition(), chunks.getFirst().endPosition()));
+    }
+
+    void addGap(Room room, Gap gap) {
+        if (gap.startPosition < gap.endPosition) {
+            store.put(
+                    createKey(GAPS, room, gap.startPosition),
+                    new ByteWriter().writeInt(gap.endPosition).toByteArray());
+        }
+    }
+
+    void removeGap(Room room, Gap gap) {
+        store.delete(createKey(GAPS, room, gap.startPosition));
+    }
+
+    @Nullable
+    Gap findLastGap(Room room) {
+        return store.findLast(
+                createKey(GAPS, room, 0),
+                createKey(GAPS, room, Integer.MAX_VALUE),
+                (key, value) -> new Gap(Table.getKeyPart(key, 2), ByteReader.getInt(value, 0)));
+    }
+
+    /** Returns the numbers of the rooms that have a gap. */
+    List<Integer> listRoomsWithGaps() {
+        return store.listKeys(Table.ROOM_ARCHIVE.createKey(GAPS)).stream()
+                .map(key -> Table.getKeyPart(key, 1))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the position below which every event is in a chunk or a gap. */
+    int getEndPosition(Room room) {
+        Gap gap = findLastGap(room);
+        List<RoomChunk> last = listChunksBefore(room, Integer.MAX_VALUE, 1);
+        return Math.max(
+                gap == null ? 0 : gap.endPosition,
+                last.isEmpty() ? 0 : last.getFirst().endPosition());
+    }
+
+    private static byte[] createReturnedKey(RoomChunk chunk) {
+        return chunk.write(Table.ROOM_ARCHIVE.startKey().writeInt(RETURNED)).toByteArray();
+    }
+
+    private static byte[] createKey(int section, Room room, int position) {
+        return Table.ROOM_ARCHIVE.createKey(section, room.getNumber(), position);
+    }
+}

@@ -1,0 +1,97 @@
+package org.dunmore.weft.federation.serverlog;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.serverlog.LogHeader;
+import org.dunmore.weft.core.serverlog.PreviousLogs;
+import org.dunmore.weft.core.serverlog.RecoveryKey;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The logs of this server's previous keys that replicas have shown in this run, and the operator's commands on them. */
+public final class LockedLogs {
+    private static final Logger LOG = LoggerFactory.getLogger(LockedLogs.class);
+
+    private record LogCopy(Peer replica, long logId) {}
+
+    private final NodeContext context;
+    private final PreviousLogs previousLogs;
+
+    /** Each replica's own header, because an outdated one names an earlier recovery key, or none. */
+    private final Map<LogCopy, LogHeader> headers = new HashMap<>();
+
+    private long unlockedMillis = Scheduler.DISTANT_PAST;
+
+    LockedLogs(NodeContext context) {
+        this.context = context;
+        previousLogs = new PreviousLogs(context.store());
+    }
+
+    /** Returns the key generations whose logs await {@link #unlockLogs} or {@link #discardLogs}. */
+    public List<Integer> listGenerations() {
+        return streamLockedHeaders()
+                .map(header -> header.certificate().generation())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Starts to merge the logs that {@code recoveryKey} opens, and returns whether there is one. */
+    public boolean unlockLogs(RecoveryKey recoveryKey) {
+        boolean unlocked = false;
+        for (LogHeader header : streamLockedHeaders().toList()) {
+            unlocked |= previousLogs.unlockLog(header, recoveryKey);
+        }
+        unlockedMillis = unlocked ? context.scheduler().getNow() : unlockedMillis;
+        return unlocked;
+    }
+
+    /** Lets the replicas delete the locked logs unread. */
+    public void discardLogs() {
+        streamLockedHeaders().forEach(header -> previousLogs.closeLog(header.getLogId()));
+    }
+
+    boolean hasLockedLog() {
+        return !headers.isEmpty() && streamLockedHeaders().findAny().isPresent();
+    }
+
+    long getUnlockedMillis() {
+        return unlockedMillis;
+    }
+
+    boolean needsHeader(Peer replica, long logId) {
+        return !headers.containsKey(new LogCopy(replica, logId)) && previousLogs.isLocked(logId);
+    }
+
+    boolean awaitsRecoveryKey(long logId) {
+        return streamLockedHeaders().anyMatch(header -> header.getLogId() == logId);
+    }
+
+    /** Throws {@link MalformedDataException} unless a key of this server with {@code logId} has signed {@code encoded}. */
+    void addHeader(Peer replica, long logId, byte[] encoded) {
+        LogHeader header = LogHeader.decodeHeader(encoded, context.trustRoot());
+        ServerCertificate certificate = header.certificate();
+        if (!certificate.name().equals(context.getServerName()) || header.getLogId() != logId) {
+            throw new MalformedDataException("the header belongs to the log of key " + certificate.key());
+        }
+        headers.put(new LogCopy(replica, logId), header);
+        if (awaitsRecoveryKey(logId)) {
+            LOG.warn(
+                    "{} holds the accounts of this server's key of generation {}; run \"weft key recover\"",
+                    replica.getName(),
+                    certificate.generation());
+        }
+    }
+
+    private Stream<LogHeader> streamLockedHeaders() {
+        return headers.values().stream()
+                .filter(header -> header.hasRecoveryKey() && previousLogs.isLocked(header.getLogId()));
+    }
+}

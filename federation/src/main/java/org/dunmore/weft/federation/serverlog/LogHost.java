@@ -1,0 +1,164 @@
+package org.dunmore.weft.federation.serverlog;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.LogMessage;
+import org.dunmore.weft.federation.wire.Message;
+
+/** Stores the logs of other servers, within quotas, and serves each to its owner only. */
+public final class LogHost {
+    static final long MAX_LOG_BYTES = 256L << 20;
+
+    private static final long MAX_BYTES_PER_OWNER = 2 * MAX_LOG_BYTES;
+    private static final long MAX_TOTAL_BYTES = 2L << 30;
+    private static final int MAX_OWNER_COUNT = 32;
+
+    private static final int REQUEST_COST = 100;
+    private static final int RANGE_COST = 40;
+    private static final int RECORD_COST = 5;
+
+    /** An owner can read a log about this many times a day before the responses count toward its overhead budget. */
+    private static final int FREE_READS_PER_DAY = 3;
+
+    private final NodeContext context;
+    private final BooleanSupplier storageAvailable;
+    private final List<HostedLog> logs;
+    private final Map<String, Long> servedBytesByOwner = new HashMap<>();
+    private long dayNumber;
+
+    public LogHost(NodeContext context, BooleanSupplier storageAvailable) {
+        this.context = context;
+        this.storageAvailable = storageAvailable;
+        logs = HostedLog.loadLogs(context.store());
+    }
+
+    /** Names the peer's logs, because it may have lost the list of its replicas. */
+    public void handleConnected(Connection connection) {
+        LogMessage.LogList list = listLogs(connection.getPeer().getName());
+        if (!list.revisions().isEmpty()) {
+            connection.sendMessage(new Message.ServerLog(list));
+        }
+    }
+
+    /** Returns the cost. Throws {@link MalformedDataException}. */
+    public long handleRequest(Connection connection, LogMessage.Request request) {
+        String ownerName = connection.getPeer().getName();
+        Consumer<LogMessage.Response> responder = response -> connection.sendMessage(new Message.ServerLog(response));
+        connection.markUsed();
+        return switch (request) {
+            case LogMessage.ListLogs _ -> {
+                responder.accept(listLogs(ownerName));
+                yield REQUEST_COST;
+            }
+            case LogMessage.Compare compare -> {
+                LogMessage.Differences differences =
+                        openLog(ownerName, compare.logId()).compareRanges(compare);
+                exemptResponse(connection, differences.digests().size() * (RecordId.BYTES + Long.BYTES));
+                responder.accept(differences);
+                yield REQUEST_COST
+                        + (long) RANGE_COST * compare.ranges().size()
+                        + differences.digests().size() / 4;
+            }
+            case LogMessage.Fetch fetch -> {
+                LogMessage.Records records = openLog(ownerName, fetch.logId()).readRecords(fetch);
+                exemptResponse(
+                        connection,
+                        records.records().stream()
+                                .mapToInt(bytes -> bytes.length)
+                                .sum());
+                responder.accept(records);
+                yield REQUEST_COST + (long) RECORD_COST * records.records().size();
+            }
+            case LogMessage.Write write -> {
+                LogMessage.Written written =
+                        new LogMessage.Written(applyWrite(openLog(ownerName, write.logId()), write));
+                context.scheduler().runAfterSync(() -> responder.accept(written));
+                yield REQUEST_COST
+                        + write.updates().stream()
+                                .mapToLong(update -> RECORD_COST + update.sealed().length / 1024)
+                                .sum();
+            }
+            case LogMessage.Drop drop -> {
+                HostedLog log = openLog(ownerName, drop.logId());
+                if (log.revision == drop.revision()) {
+                    log.dropRecords();
+                    logs.removeIf(other -> other.getByteCount() == 0);
+                }
+                responder.accept(listLogs(ownerName));
+                yield REQUEST_COST + (long) RECORD_COST * LogMessage.MAX_RECORD_COUNT;
+            }
+        };
+    }
+
+    /** Returns the stored bytes of each owner. */
+    public Map<String, Long> getBytesByOwner() {
+        return logs.stream()
+                .collect(Collectors.toMap(log -> log.ownerName, HostedLog::getByteCount, Long::sum, TreeMap::new));
+    }
+
+    /** Returns the resulting revision. */
+    private long applyWrite(HostedLog log, LogMessage.Write write) {
+        long growth = log.computeGrowth(write.updates());
+        if (log.revision == write.expectedRevision() && (growth <= 0 || permitsGrowth(log, growth))) {
+            log.applyUpdates(write.updates(), growth);
+            log.revision = write.newRevision();
+            if (!logs.contains(log)) {
+                logs.add(log);
+            }
+            logs.removeIf(other -> other.getByteCount() == 0);
+        }
+        return log.revision;
+    }
+
+    private boolean permitsGrowth(HostedLog log, long growth) {
+        Map<String, Long> bytesByOwner = getBytesByOwner();
+        return storageAvailable.getAsBoolean()
+                && log.getByteCount() + growth <= MAX_LOG_BYTES
+                && bytesByOwner.merge(log.ownerName, growth, Long::sum) <= MAX_BYTES_PER_OWNER
+                && bytesByOwner.size() <= MAX_OWNER_COUNT
+                && bytesByOwner.values().stream().mapToLong(Long::longValue).sum() <= MAX_TOTAL_BYTES
+                && (logs.contains(log) || streamLogs(log.ownerName).count() < LogMessage.LogList.MAX_LOG_COUNT);
+    }
+
+    /** Returns an empty log, which {@link #logs} does not contain, if this server does not hold it. */
+    private HostedLog openLog(String ownerName, long logId) {
+        return streamLogs(ownerName)
+                .filter(log -> log.logId == logId)
+                .findAny()
+                .orElseGet(() -> new HostedLog(
+                        context.store(), logs.isEmpty() ? 0 : logs.getLast().number + 1, ownerName, logId));
+    }
+
+    private LogMessage.LogList listLogs(String ownerName) {
+        return new LogMessage.LogList(
+                streamLogs(ownerName).collect(Collectors.toMap(log -> log.logId, log -> log.revision)));
+    }
+
+    private Stream<HostedLog> streamLogs(String ownerName) {
+        return logs.stream().filter(log -> log.ownerName.equals(ownerName));
+    }
+
+    private void exemptResponse(Connection connection, int byteCount) {
+        long today = Duration.ofMillis(context.scheduler().getNow()).toDays();
+        if (today != dayNumber) {
+            dayNumber = today;
+            servedBytesByOwner.clear();
+        }
+        String ownerName = connection.getPeer().getName();
+        long storedBytes =
+                streamLogs(ownerName).mapToLong(HostedLog::getByteCount).sum();
+        if (servedBytesByOwner.merge(ownerName, (long) byteCount, Long::sum) <= FREE_READS_PER_DAY * storedBytes) {
+            connection.grantResponseAllowance(byteCount);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package org.dunmore.weft.federation.serverlog;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.LogMessage;
+
+/** Chooses the peers that store this server's log (docs/server-log.md#replicas). */
+final class ReplicaSelector {
+    private static final int REPLICA_COUNT = 3;
+    private static final int MAX_REMOTE_COUNT = 2;
+
+    private static final long STALL_TIMEOUT_MILLIS = 600_000;
+
+    /** The timeout while no selected replica responds, so that changes have no second copy. */
+    private static final long URGENT_STALL_TIMEOUT_MILLIS = 20_000;
+
+    // A federation of earlier releases refuses every candidate, so the handshakes with them are limited.
+    private static final double CANDIDATE_DIALS_PER_SECOND = 1.0 / 600;
+    private static final int CANDIDATE_DIAL_BURST = 8;
+
+    private final NodeContext context;
+    private final Directory directory;
+    private final Map<Peer, Replica> replicas;
+    private final Set<Peer> unsupportedPeers = new HashSet<>();
+    private final TokenBucket dialBudget = new TokenBucket(CANDIDATE_DIALS_PER_SECOND, CANDIDATE_DIAL_BURST);
+
+    /** {@code replicas} is a view of the peers that hold the log or were selected. */
+    ReplicaSelector(NodeContext context, Directory directory, Map<Peer, Replica> replicas) {
+        this.context = context;
+        this.directory = directory;
+        this.replicas = replicas;
+    }
+
+    /** Returns whether {@code peer} has a current key and, as far as is known, a release that stores logs. */
+    boolean isEligible(Peer peer) {
+        Connection connection = peer.getConnection();
+        if (connection != null && connection.lacksFeature(LogMessage.FEATURE)) {
+            unsupportedPeers.add(peer);
+        } else if (connection != null && connection.hasFeature(LogMessage.FEATURE)) {
+            unsupportedPeers.remove(peer);
+        }
+        ServerCertificate certificate = directory.findCertificate(peer.getName());
+        return certificate != null
+                && directory.isCurrent(certificate)
+                && !peer.getName().equals(context.getServerName())
+                && !unsupportedPeers.contains(peer);
+    }
+
+    List<String> listUnsupportedNames() {
+        return unsupportedPeers.stream().map(Peer::getName).sorted().toList();
+    }
+
+    /** Returns the new selection, which keeps those of {@code incumbents} that work. */
+    Set<Peer> selectPeers(Set<Peer> incumbents) {
+        long timeoutMillis = incumbents.stream().anyMatch(peer -> isWorking(peer, URGENT_STALL_TIMEOUT_MILLIS))
+                ? STALL_TIMEOUT_MILLIS
+                : URGENT_STALL_TIMEOUT_MILLIS;
+        long ownHash = directory.getPeer(context.getServerName()).getNameHash();
+        List<Peer> candidates = directory.getPeers().stream()
+                .filter(peer -> isEligible(peer)
+                        && (incumbents.contains(peer) || (peer.getDistanceClass() >= 0 && !peer.isUnreachable())))
+                .sorted(Comparator.comparing((Peer peer) -> !isWorking(peer, timeoutMillis))
+                        .thenComparing(this::isMeteredRemote)
+                        .thenComparing(peer -> context.settings().metered() && peer.isShared())
+                        .thenComparing(peer -> !incumbents.contains(peer))
+                        .thenComparing(Peer::isShared)
+                        .thenComparing(peer -> peer.getAddresses().isEmpty())
+                        .thenComparingLong(peer -> HashCommon.murmurHash3(peer.getNameHash() ^ ownHash)))
+                .toList();
+        Set<Peer> selection = new LinkedHashSet<>();
+        if (!context.settings().metered()) {
+            candidates.stream()
+                    .filter(peer -> peer.isShared()
+                            && !peer.isMetered()
+                            && (incumbents.contains(peer) || isWorking(peer, timeoutMillis))
+                            && admitCandidate(peer, incumbents))
+                    .findFirst()
+                    .ifPresent(selection::add);
+        }
+        for (Peer peer : candidates) {
+            if (selection.size() < REPLICA_COUNT
+                    && !selection.contains(peer)
+                    && permitsRoute(peer, selection)
+                    && admitCandidate(peer, incumbents)) {
+                selection.add(peer);
+            }
+        }
+        return selection;
+    }
+
+    /** A metered link carries a log only if that has no other replica. */
+    private boolean permitsRoute(Peer peer, Set<Peer> selection) {
+        if (!peer.isShared()) {
+            return true;
+        }
+        return (context.settings().metered() || peer.isMetered())
+                ? selection.isEmpty()
+                : selection.stream().filter(Peer::isShared).count() < MAX_REMOTE_COUNT;
+    }
+
+    /** Every peer would refuse a log above the quota, after it had received most of it. */
+    private boolean admitCandidate(Peer peer, Set<Peer> incumbents) {
+        return incumbents.contains(peer)
+                || ((incumbents.isEmpty() || context.store().getIndex().getByteCount() <= LogHost.MAX_LOG_BYTES)
+                        && (peer.isConnected()
+                                || dialBudget.tryAcquire(context.scheduler().getNow())));
+    }
+
+    private boolean isMeteredRemote(Peer peer) {
+        return peer.isMetered() && peer.isShared();
+    }
+
+    private boolean isWorking(Peer peer, long timeoutMillis) {
+        Replica replica = replicas.get(peer);
+        return replica == null || (!replica.hasFailed() && replica.getStalledMillis() < timeoutMillis);
+    }
+}

@@ -1,0 +1,214 @@
+package org.dunmore.weft.federation.serverlog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.PackBuilder;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.PackCodec;
+
+/** Keeps the events of the rooms that have no other server in the server log, as chunks. */
+final class RoomArchive {
+    /** No further events are archived beyond this size of the log. The rest of a replica's quota is for the other rows. */
+    static final long MAX_LOG_BYTES = LogHost.MAX_LOG_BYTES * 3 / 4;
+
+    private static final long APPEND_DELAY_MILLIS = 500;
+    private static final long STORAGE_POLL_MILLIS = 5000;
+    private static final int TARGET_EVENT_COUNT = 256;
+    private static final int TARGET_CONTENT_BYTES = 128 << 10;
+    private static final int STEPS_PER_TASK = 8;
+
+    // This many small chunks at the end of a room are merged.
+    private static final int MAX_SMALL_CHUNK_COUNT = 32;
+    private static final int SMALL_CHUNK_BYTES = 2048;
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final RoomRecovery recovery;
+    private final ChunkIndex index;
+    private final ChunkImporter importer;
+    private final Alarm alarm;
+    private final SequencedSet<RoomId> appendedRoomIds = new LinkedHashSet<>();
+    private final SequencedSet<RoomId> gapRoomIds = new LinkedHashSet<>();
+    private final Set<RoomId> unarchivedRoomIds = new HashSet<>();
+    private long lastRewriteMillis = Scheduler.DISTANT_PAST;
+
+    RoomArchive(NodeContext context, PeerManager peers, Replicator replicator, RoomRecovery recovery) {
+        this.context = context;
+        this.peers = peers;
+        this.recovery = recovery;
+        index = new ChunkIndex(context.store());
+        importer = new ChunkImporter(context, index, replicator, this::handleImported);
+        alarm = new Alarm(context.scheduler(), this::runSteps);
+    }
+
+    void startArchiving() {
+        index.initializeIndex();
+        context.store().addListener(Table.ROOM_CHUNKS, key -> {
+            index.addReturned(RoomChunk.fromPartKey(key));
+            importer.requestPass();
+            alarm.wakeNow();
+        });
+        context.rooms().addAppendListener(this::handleAppended);
+        context.rooms().addErasureListener((room, position, _) -> handleErased(room, position));
+        context.rooms().getRooms().forEach(this::handleAppended);
+        index.listRoomsWithGaps()
+                .forEach(number -> gapRoomIds.add(
+                        requireNonNull(context.rooms().findRoom(number)).getId()));
+        if (index.findNextReturned(null) != null) {
+            importer.requestPass();
+            alarm.wakeNow();
+        }
+    }
+
+    boolean isImporting() {
+        return importer.hasWork();
+    }
+
+    /** Returns whether events that were in a chunk are in none. */
+    boolean isRewriting() {
+        return !gapRoomIds.isEmpty();
+    }
+
+    boolean isIdle() {
+        return !isImporting() && !isRewriting() && appendedRoomIds.isEmpty();
+    }
+
+    long getLastRewriteMillis() {
+        return lastRewriteMillis;
+    }
+
+    int getUnarchivedRoomCount() {
+        return unarchivedRoomIds.size();
+    }
+
+    private void handleAppended(Room room) {
+        if (appendedRoomIds.add(room.getId())) {
+            alarm.wakeAfter(APPEND_DELAY_MILLIS);
+        }
+    }
+
+    /** Deletes the chunk in the task of the erasure, so that the next purge of the disk covers it. */
+    private void handleErased(Room room, int position) {
+        List<RoomChunk> chunks = index.listChunksBefore(room, position + 1, 1);
+        if (!chunks.isEmpty() && position < chunks.getFirst().endPosition()) {
+            rewriteChunks(room, chunks);
+        }
+    }
+
+    private void rewriteChunks(Room room, List<RoomChunk> chunks) {
+        index.replaceByGap(room, chunks);
+        gapRoomIds.add(room.getId());
+        alarm.wakeAfter(APPEND_DELAY_MILLIS);
+    }
+
+    /** Keeps a returned chunk that continues the archive, which saves its upload. New chunks replace any other. */
+    private void handleImported(Room room, RoomChunk chunk) {
+        recovery.detectReturnedEvents(peers.getDirectory().getPeer(context.getServerName()), room.getId());
+        int endPosition = index.getEndPosition(room);
+        if (chunk.startPosition() == endPosition
+                && chunk.matchesRoom(room)
+                && chunk.readPack(context.store()) != null
+                && room.getEvent(chunk.endPosition() - 1).isCutPoint()) {
+            index.addChunk(room, chunk);
+        } else if (!index.listChunksBefore(room, chunk.startPosition() + 1, 1).contains(chunk)) {
+            chunk.deleteParts(context.store());
+            if (needsArchive(room)) {
+                index.addGap(room, new ChunkIndex.Gap(endPosition, room.getLength()));
+                gapRoomIds.add(room.getId());
+            }
+        }
+    }
+
+    private void runSteps() {
+        for (int step = 0; step < STEPS_PER_TASK && !isIdle(); step++) {
+            if (importer.hasWork()) {
+                importer.runSlice();
+            } else if (!peers.isStorageAvailable()) {
+                alarm.wakeAfter(STORAGE_POLL_MILLIS);
+                return;
+            } else if (isRewriting()) {
+                fillGap(getRoom(gapRoomIds.getFirst()));
+            } else {
+                extendArchive(getRoom(appendedRoomIds.removeFirst()));
+            }
+        }
+        if (!isIdle()) {
+            alarm.wakeAfter(1);
+        }
+    }
+
+    private void fillGap(Room room) {
+        ChunkIndex.Gap gap = index.findLastGap(room);
+        if (gap == null) {
+            gapRoomIds.remove(room.getId());
+            return;
+        }
+        index.removeGap(room, gap);
+        index.addGap(
+                room, new ChunkIndex.Gap(writeChunk(room, gap.startPosition(), gap.endPosition()), gap.endPosition()));
+        lastRewriteMillis = context.scheduler().getNow();
+    }
+
+    private void extendArchive(Room room) {
+        unarchivedRoomIds.remove(room.getId());
+        int startPosition = needsArchive(room) ? index.getEndPosition(room) : room.getLength();
+        if (startPosition == room.getLength()) {
+            return;
+        }
+        if (context.store().getIndex().getByteCount() > MAX_LOG_BYTES) {
+            unarchivedRoomIds.add(room.getId());
+            return;
+        }
+        if (writeChunk(room, startPosition, room.getLength()) < room.getLength()) {
+            appendedRoomIds.add(room.getId());
+            return;
+        }
+        List<RoomChunk> last = index.listChunksBefore(room, Integer.MAX_VALUE, MAX_SMALL_CHUNK_COUNT);
+        if (last.size() == MAX_SMALL_CHUNK_COUNT && last.stream().allMatch(RoomArchive::isSmall)) {
+            rewriteChunks(room, last);
+        }
+    }
+
+    /** Returns the end position of the new chunk, which is at most {@code limitPosition}. */
+    private int writeChunk(Room room, int startPosition, int limitPosition) {
+        PackBuilder.Result result = PackBuilder.buildPack(
+                room, startPosition, limitPosition, TARGET_EVENT_COUNT, TARGET_CONTENT_BYTES, _ -> false);
+        index.addChunk(
+                room,
+                RoomChunk.storePack(
+                        context.store(),
+                        room,
+                        startPosition,
+                        result.endPosition(),
+                        PackCodec.encode(requireNonNull(result.pack()))));
+        return result.endPosition();
+    }
+
+    /** Returns whether this server has written in {@code room}, and no other server is joined to it. */
+    private boolean needsArchive(Room room) {
+        return room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals)
+                && room.getServers().findLatestBranch(context.getServerName()) != null;
+    }
+
+    private static boolean isSmall(RoomChunk chunk) {
+        return chunk.packBytes() < SMALL_CHUNK_BYTES
+                && chunk.endPosition() - chunk.startPosition() < MAX_SMALL_CHUNK_COUNT;
+    }
+
+    private Room getRoom(RoomId roomId) {
+        return requireNonNull(context.rooms().findRoom(roomId));
+    }
+}

@@ -1,0 +1,378 @@
+package org.dunmore.weft.federation.serverlog;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.serverlog.LogInbox;
+import org.dunmore.weft.core.serverlog.LogIndex;
+import org.dunmore.weft.core.serverlog.LogRecord;
+import org.dunmore.weft.core.serverlog.PreviousLogs;
+import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.DialPriority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.LogMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps this server's log on a few peers, and merges what they hold after any start (docs/server-log.md). */
+public final class ServerLog implements ServerLogGate {
+    /** Lets the writes of consecutive requests share a batch. */
+    private static final long CHANGE_DELAY_MILLIS = 20;
+
+    private static final long BUSY_INTERVAL_MILLIS = 1000;
+    private static final long IDLE_INTERVAL_MILLIS = 60_000;
+    private static final long CHECK_INTERVAL_MILLIS = 86_400_000;
+    private static final long MAX_DIAL_INTERVAL_MILLIS = 300_000;
+
+    /** For this long, one replica's unanswered fetch keeps those at other sites from requesting the same records. */
+    private static final long EXCLUSIVE_FETCH_MILLIS = 2000;
+
+    /** Clients wait for a peer that has delivered nothing only if it reports a log within this time of the start. */
+    private static final long START_PERIOD_MILLIS = 30_000;
+
+    /** Clients wait this long for a replica's next delivery, and in all for {@link #MAX_WAIT_MILLIS} from the first one. */
+    private static final long DELIVERY_TIMEOUT_MILLIS = 10_000;
+
+    private static final long MAX_WAIT_MILLIS = 60_000;
+
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final ReplicatedStore store;
+    private final PeerManager peers;
+    private final RoomRecovery recovery;
+    private final Map<Peer, Replica> replicas = new LinkedHashMap<>();
+    private final ReplicaRoster roster;
+    private final ReplicaSelector selector;
+    private final LockedLogs lockedLogs;
+    private final RoomArchive archive;
+    private final Replica.Owner replicaOwner = new ReplicaOwner();
+    private final Alarm alarm;
+    private final long startMillis;
+    private final boolean startedWithoutReplicas;
+    private final boolean startedEmpty;
+    private boolean started;
+    private boolean recovered;
+    private boolean mergingInbox;
+    private long firstDeliveryMillis = Scheduler.NEVER;
+    private long nextSelectionMillis = Scheduler.DISTANT_PAST;
+    private long nextCheckMillis;
+
+    public ServerLog(NodeContext context, PeerManager peers, Replicator replicator, RoomRecovery recovery) {
+        this.context = context;
+        this.peers = peers;
+        this.recovery = recovery;
+        scheduler = context.scheduler();
+        store = context.store();
+        roster = new ReplicaRoster(store);
+        selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
+        lockedLogs = new LockedLogs(context);
+        archive = new RoomArchive(context, peers, replicator, recovery);
+        alarm = new Alarm(scheduler, this::advanceLog);
+        startMillis = scheduler.getNow();
+        nextCheckMillis = startMillis + CHECK_INTERVAL_MILLIS;
+        startedWithoutReplicas = roster.listNames().isEmpty();
+        startedEmpty = store.getIndex().getRecordCount() == 0;
+    }
+
+    /** Merges what a restore has left, and starts to replicate. Call it once, after all listeners and resolvers are registered. */
+    public void startReplication() {
+        started = true;
+        store.getIndex().setChangeListener(this::handleChange);
+        archive.startArchiving();
+        mergeInbox();
+        alarm.wakeNow();
+    }
+
+    /** Sets the public key of the operator's {@link RecoveryKey}, or null if there is none. */
+    public void setRecoveryKey(@Nullable ServerKey publicKey) {
+        store.setRecoveryKey(publicKey);
+        handleChange(RecordId.HEADER);
+    }
+
+    public LockedLogs getLockedLogs() {
+        return lockedLogs;
+    }
+
+    public ServerLogStatus getStatus() {
+        LogIndex index = store.getIndex();
+        Map<Table, Integer> uncopiedCounts = index.getUncopiedCounts();
+        return new ServerLogStatus(
+                index.getRecordCount(),
+                index.getByteCount(),
+                uncopiedCounts,
+                archive.getUnarchivedRoomCount(),
+                streamSelected()
+                        .map(replica -> new ServerLogStatus.ReplicaStatus(
+                                replica.peer.getName(),
+                                replica.peer.isShared(),
+                                replica.isSynced() && archive.isIdle(),
+                                replica.getStalledMillis()))
+                        .toList(),
+                store.hasRecoveryKey(),
+                lockedLogs.listGenerations(),
+                selector.listUnsupportedNames());
+    }
+
+    @Override
+    public boolean areRowsReady() {
+        return !isSearching() && !awaitsAnyReplica(false);
+    }
+
+    @Override
+    public boolean areRoomsReady() {
+        return !isSearching() && !awaitsAnyReplica(true) && !archive.isImporting() && !mergingInbox;
+    }
+
+    @Override
+    public boolean mayLackRows() {
+        return lockedLogs.hasLockedLog()
+                || (!recovered
+                        && (isSearching()
+                                || awaitsFirstPeer()
+                                || recovery.mayLackEvents(null)
+                                || hasUnreturnedRecords()));
+    }
+
+    @Override
+    public boolean isVerified() {
+        return recovered && !recovery.mayLackEvents(null);
+    }
+
+    @Override
+    public boolean hasUnreturnedRecords() {
+        return lockedLogs.hasLockedLog()
+                || (recovery.isLossSuspected()
+                        && replicas.values().stream()
+                                .anyMatch(replica -> replica.isReturning(true)
+                                        && !replica.hasFailed()
+                                        && replica.getLastDeliveryMillis() != Scheduler.DISTANT_PAST));
+    }
+
+    public void handleConnected() {
+        wakeAfter(CHANGE_DELAY_MILLIS);
+    }
+
+    public void handleDisconnected(Connection connection) {
+        Replica replica = replicas.get(connection.getPeer());
+        if (replica != null) {
+            replica.handleDisconnected();
+        }
+    }
+
+    /** Takes note of a peer that may have become a candidate. */
+    public void handlePeerChanged() {
+        wakeAfter(BUSY_INTERVAL_MILLIS);
+    }
+
+    public void handleResponse(Connection connection, LogMessage.Response response) {
+        if (started) {
+            openReplica(connection.getPeer()).handleResponse(connection, response);
+            alarm.wakeNow();
+        }
+    }
+
+    private void mergeInbox() {
+        mergingInbox = LogInbox.mergeRecords(store);
+        if (mergingInbox) {
+            scheduler.scheduleAction(scheduler.getNow() + 1, this::mergeInbox);
+        }
+    }
+
+    private void handleChange(RecordId id) {
+        replicas.values().forEach(replica -> replica.handleChange(id));
+        wakeAfter(CHANGE_DELAY_MILLIS);
+    }
+
+    private void wakeAfter(long delayMillis) {
+        if (started) {
+            alarm.wakeAfter(delayMillis);
+        }
+    }
+
+    /** An empty disk without seeds learns of its wipe only when a peer dials it. */
+    private boolean awaitsFirstPeer() {
+        return store.getIndex().getRecordCount() == 0
+                && peers.getDirectory().getPeers().size() == 1
+                && scheduler.getNow() < startMillis + MAX_WAIT_MILLIS;
+    }
+
+    /** A replica reports itself on each new connection, before it answers the comparison of rooms. */
+    private boolean isSearching() {
+        if (!recovery.isLossSuspected()) {
+            return startedEmpty && recovery.awaitsFirstList();
+        }
+        return recovery.isContactingPeers()
+                && !(recovered
+                        && replicas.values().stream()
+                                .allMatch(replica -> replica.getFirstContactMillis() != Scheduler.NEVER
+                                        || replica.peer.isUnreachable()));
+    }
+
+    private boolean awaitsAnyReplica(boolean includesChunks) {
+        for (Replica replica : replicas.values()) {
+            if (replica.isReturning(includesChunks)
+                    && replica.peer.isConnected()
+                    && scheduler.getNow() < getWaitDeadlineMillis(replica)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private long getWaitDeadlineMillis(Replica replica) {
+        long contactMillis = Math.max(replica.getFirstContactMillis(), lockedLogs.getUnlockedMillis());
+        boolean plausible = recovery.isLossSuspected()
+                || startedWithoutReplicas
+                || (roster.containsPeer(replica.peer) && replica.hasUnfetchedRecords());
+        long deadlineMillis = Math.min(
+                replica.getLastDeliveryMillis() + DELIVERY_TIMEOUT_MILLIS, firstDeliveryMillis + MAX_WAIT_MILLIS);
+        return plausible && contactMillis < Math.max(startMillis, lockedLogs.getUnlockedMillis()) + START_PERIOD_MILLIS
+                ? Math.max(
+                        deadlineMillis,
+                        contactMillis + EXCLUSIVE_FETCH_MILLIS + RoomRecovery.getContactTimeoutMillis(replica.peer))
+                : deadlineMillis;
+    }
+
+    private void advanceLog() {
+        long now = scheduler.getNow();
+        if (now >= nextCheckMillis) {
+            nextCheckMillis = now + CHECK_INTERVAL_MILLIS;
+            streamSelected().forEach(Replica::requestCheck);
+        }
+        roster.listNames().stream()
+                .map(peers.getDirectory()::findPeer)
+                .filter(Objects::nonNull)
+                .forEach(this::openReplica);
+        boolean selectionDue =
+                now >= nextSelectionMillis || streamSelected().findAny().isEmpty();
+        boolean selects = selectionDue && areRowsReady();
+        if (selects && store.getIndex().getRecordCount() > 0) {
+            nextSelectionMillis = now + BUSY_INTERVAL_MILLIS;
+            selectReplicas();
+        }
+        boolean busy = !selects;
+        for (Replica replica : replicas.values().stream()
+                .sorted(Comparator.comparingLong(Replica::getLastRequestMillis))
+                .toList()) {
+            replica.advanceReplica();
+            recovered |= replica.hasReturnedRows() && roster.isComplete(replica.peer);
+            if (replica.hasWork()
+                    && (replica.peer.isConnected() || replica.isSelected() || roster.containsPeer(replica.peer))
+                    && selector.isEligible(replica.peer)) {
+                busy = true;
+                requestConnection(replica.peer);
+            }
+        }
+        updateRoster();
+        alarm.wakeAfter(busy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+    }
+
+    private void selectReplicas() {
+        Set<Peer> incumbents = replicas.values().stream()
+                .filter(replica -> replica.isSelected() || (roster.containsPeer(replica.peer) && !replica.hasFailed()))
+                .map(replica -> replica.peer)
+                .collect(Collectors.toSet());
+        Set<Peer> selection = selector.selectPeers(incumbents);
+        selection.forEach(this::openReplica);
+        replicas.forEach((peer, replica) -> replica.setSelected(selection.contains(peer)));
+        if (!recovery.mayLackEvents(null)
+                && scheduler.getNow() > Math.max(startMillis, lockedLogs.getUnlockedMillis()) + CHECK_INTERVAL_MILLIS
+                && recovered
+                && !hasUnreturnedRecords()) {
+            PreviousLogs previousLogs = new PreviousLogs(store);
+            previousLogs.listUnlockedLogIds().forEach(previousLogs::closeLog);
+        }
+    }
+
+    private void updateRoster() {
+        streamSelected()
+                .filter(replica -> replica.getSyncedMillis() >= startMillis)
+                .forEach(replica -> roster.addPeer(replica.peer, !mayLackRows()));
+        if (replicaOwner.isReplicatedSince(startMillis) && !mayLackRows()) {
+            replicas.values().stream()
+                    .filter(replica -> !replica.isSelected()
+                            && roster.containsPeer(replica.peer)
+                            && (!replica.hasWork() || replica.peer.isUnreachable() || replica.hasFailed()))
+                    .forEach(replica -> roster.removeName(replica.peer.getName()));
+        }
+    }
+
+    /** The interval between two dials of an unreachable peer is a quarter of the outage so far. */
+    private void requestConnection(Peer peer) {
+        long now = scheduler.getNow();
+        long intervalMillis = Math.min((now - peer.getUnreachableSinceMillis()) / 4, MAX_DIAL_INTERVAL_MILLIS);
+        if (!peer.isUnreachable()) {
+            peers.getPlanner()
+                    .requestConnection(
+                            peer,
+                            recovery.isLossSuspected() || !peer.isShared()
+                                    ? DialPriority.REQUIRED
+                                    : DialPriority.FIRST_LAZY);
+        } else if (now >= peer.getLastFailedAttemptMillis() + intervalMillis) {
+            peers.getPlanner().requestConnection(peer, DialPriority.LAZY);
+        }
+    }
+
+    private Replica openReplica(Peer peer) {
+        return replicas.computeIfAbsent(peer, _ -> new Replica(context, peer, lockedLogs, replicaOwner));
+    }
+
+    private Stream<Replica> streamSelected() {
+        return replicas.values().stream().filter(Replica::isSelected);
+    }
+
+    private final class ReplicaOwner implements Replica.Owner {
+        @Override
+        public boolean mergeRecord(LogRecord record) {
+            if (!store.mergeRecord(record)) {
+                return false;
+            }
+            firstDeliveryMillis = Math.min(firstDeliveryMillis, scheduler.getNow());
+            // A chunk may be one that this server has deleted. Its import shows whether events were lost.
+            if (!Table.ROOM_CHUNKS.containsKey(record.key()) && !recovery.isLossSuspected()) {
+                recovery.suspectLoss();
+            }
+            return true;
+        }
+
+        @Override
+        public boolean mayFetch(Peer source) {
+            return peers.isStorageAvailable()
+                    && (!source.isShared()
+                            || replicas.values().stream()
+                                    .noneMatch(replica ->
+                                            replica.isFetchingSince(scheduler.getNow() - EXCLUSIVE_FETCH_MILLIS)));
+        }
+
+        @Override
+        public boolean mayDelete() {
+            return !archive.isRewriting();
+        }
+
+        @Override
+        public boolean isReplicatedSince(long millis) {
+            long requiredMillis = Math.max(millis, archive.getLastRewriteMillis());
+            return mayDelete()
+                    && streamSelected().findAny().isPresent()
+                    && streamSelected().allMatch(replica -> replica.getSyncedMillis() > requiredMillis);
+        }
+
+        @Override
+        public void wakeAt(long millis) {
+            alarm.wakeAt(millis);
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package org.dunmore.weft.federation.serverlog;
+
+/** Tells the client API when the replicated tables, and the rooms without another server, are complete enough to answer from. */
+public interface ServerLogGate {
+    /** Returns false while reachable replicas are returning rows, or are being searched for. That wait is limited. */
+    boolean areRowsReady();
+
+    /** The same for the rooms that have no other server. */
+    boolean areRoomsReady();
+
+    /** Returns whether rows may be lost, and no replica has returned them. This can hold for days, so only a denial may depend on it. */
+    boolean mayLackRows();
+
+    /** Returns whether this disk has been compared with a complete replica since the start, and nothing can still return. */
+    boolean isVerified();
+
+    /** Returns whether a replica is known to hold records, of rows or of rooms, that have yet to return. */
+    boolean hasUnreturnedRecords();
+}

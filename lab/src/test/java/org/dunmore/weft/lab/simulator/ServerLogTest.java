@@ -1,0 +1,288 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.serverlog.ServerLogStatus;
+import org.dunmore.weft.federation.wire.LogMessage;
+import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ServerLogTest {
+    private final Simulation simulation = new Simulation(1, 7);
+    private final SimulatedServer server = simulation.getServer(6);
+    private final List<SimulatedServer> others = simulation.getServers().subList(0, 6);
+    private final LogOwner owner = new LogOwner(simulation, server);
+
+    @Test
+    void wipedServerAnswersOnlyWithItsRowsAndUnsharedRooms() {
+        startServers();
+        RoomId roomId = createRoom(1000);
+        owner.putRows(0, 5000, "value");
+        owner.deleteRow(7);
+        owner.awaitReplication(20_000);
+        Map<Integer, String> rows = owner.readRows();
+        Map<RoomId, List<EventId>> tips = owner.readRoomTips();
+        assertThat(owner.listHolders()).hasSize(3);
+        owner.listHolders().stream().limit(2).toList().forEach(SimulatedServer::cutPower);
+
+        owner.restartServer(SimulatedServer::wipeDisk);
+
+        assertThat(owner.readRows()).isEqualTo(rows);
+        assertThat(owner.readRoomTips()).isEqualTo(tips).containsKey(roomId);
+        assertThat(owner.getLog().mayLackRows()).isFalse();
+    }
+
+    @Test
+    void restoreInASplitKeepsTheWritesOfBothForks() {
+        startServers();
+        RoomId roomId = createRoom(10);
+        owner.putRows(0, 4, "backup");
+        owner.awaitReplication(5000);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
+        owner.putRows(0, 2, "lost");
+        owner.deleteRow(3);
+        EventId lostId = sendMessage(roomId);
+        owner.awaitReplication(5000);
+        simulation.getNetwork().isolateServer(server);
+        owner.restartServer(_ -> server.restoreBackup(backup));
+        owner.putRows(1, 3, "split");
+        EventId splitId = sendMessage(roomId);
+        simulation.runFor(30_000);
+        assertThat(owner.getLog().mayLackRows()).isTrue();
+        assertThat(owner.getLog().getStatus().uncopiedCounts())
+                .containsEntry(Table.ACCOUNT_DATA, 2)
+                .containsKey(Table.ROOM_CHUNKS);
+
+        simulation.getNetwork().healNetwork();
+        owner.awaitReplication(60_000);
+        owner.restartServer(SimulatedServer::wipeDisk);
+
+        assertThat(owner.readRows()).isEqualTo(Map.of(0, "lost", 1, "split", 2, "split"));
+        assertThat(List.of(lostId, splitId)).allMatch(eventId -> server.hasEvent(roomId, eventId));
+    }
+
+    @Test
+    void newKeyOnAnEmptyDiskNeedsTheRecoveryKey() {
+        startServers();
+        createRoom(10);
+        owner.awaitReplication(5000);
+        Map<RoomId, List<EventId>> tips = owner.readRoomTips();
+        owner.restartServer(_ -> {
+            server.wipeDisk();
+            server.replaceKey();
+        });
+        owner.putRows(1, 2, "before the recovery");
+        simulation.runFor(120_000);
+        assertThat(owner.readRows()).containsOnlyKeys(1);
+        assertThat(owner.getLog().getStatus().lockedGenerations()).containsExactly(1);
+        assertThat(owner.getLog().mayLackRows()).isTrue();
+
+        owner.unlockLogs();
+        simulation.runFor(10_000);
+        owner.restartServer(SimulatedServer::wipeDisk);
+
+        assertThat(owner.readRows()).containsOnlyKeys(0, 1);
+        assertThat(owner.readRoomTips()).isEqualTo(tips);
+        assertThat(owner.getLog().getStatus().lockedGenerations()).isEmpty();
+    }
+
+    @Test
+    void newKeyOnAnIntactDiskReplacesTheLog() {
+        startServers();
+        owner.putRows(0, 3000, "value");
+        owner.awaitReplication(10_000);
+
+        owner.restartServer(SimulatedServer::replaceKey);
+        simulation.runFor(20_000);
+
+        ServerLogStatus status = owner.getLog().getStatus();
+        assertThat(status.lockedGenerations()).isEmpty();
+        assertThat(status.getUncopiedCount()).isZero();
+        assertThat(owner.listHolders())
+                .hasSize(3)
+                .allMatch(holder -> owner.getHostedBytes(holder) <= status.byteCount());
+    }
+
+    @Test
+    void wipedReplicasAreFilledAgainWhileTheLogIsIdle() {
+        startServers();
+        List<SimulatedServer> holders = owner.listHolders();
+        simulation.runFor(300_000);
+        for (SimulatedServer holder : holders) {
+            new LogOwner(simulation, holder).restartServer(SimulatedServer::wipeDisk);
+            simulation.runFor(20_000);
+        }
+
+        assertThat(owner.listHolders()).isEqualTo(holders);
+    }
+
+    @Test
+    void deadReplicasAreReplacedAndDropTheLogAtTheirReturn() {
+        simulation.getServers().forEach(other -> other.setSite("camp"));
+        startServers();
+        List<SimulatedServer> holders = owner.listHolders();
+        holders.forEach(SimulatedServer::cutPower);
+        owner.putRows(1, 2, "value");
+
+        owner.awaitReplication(60_000);
+        holders.forEach(SimulatedServer::start);
+        holders.forEach(holder -> simulation.createRoom(List.of(server, holder)));
+        simulation.runFor(70_000);
+
+        assertThat(owner.listHolders()).hasSize(3).doesNotContainAnyElementsOf(holders);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"forges", "withholds", "stalls", "claimsEquality"})
+    void oneHonestReplicaSuffices(String behavior) {
+        Set<SimulatedServer> hostileServers = new HashSet<>();
+        others.forEach(other -> Fixture.rewriteMessages(
+                other,
+                message -> hostileServers.contains(other) && message instanceof Message.ServerLog(LogMessage body)
+                        ? rewriteResponse(behavior, body)
+                        : message));
+        startServers();
+        owner.putRows(0, 300, "value");
+        owner.awaitReplication(5000);
+        hostileServers.addAll(owner.listHolders().subList(0, 2));
+
+        long waitMillis = owner.restartServer(SimulatedServer::wipeDisk);
+
+        assertThat(owner.readRows()).hasSize(300);
+        assertThat(waitMillis).isLessThan(10_000);
+    }
+
+    @Test
+    void idleLogSendsNothing() {
+        List<Message> messages = new ArrayList<>();
+        Fixture.rewriteMessages(server, message -> {
+            messages.add(message);
+            return message;
+        });
+        startServers();
+        simulation.runFor(10_000);
+        messages.clear();
+
+        simulation.runFor(3_600_000);
+
+        assertThat(messages).isNotEmpty().noneMatch(Message.ServerLog.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneReplicaIsAtAnotherSiteUnlessTheServerIsMetered(boolean metered) {
+        simulation.getServers().forEach(other -> other.setSite(other.getIndex() < 3 ? "hub" : "camp"));
+        server.setMetered(metered);
+
+        startServers();
+
+        assertThat(owner.listHolders())
+                .hasSize(3)
+                .filteredOn(holder -> holder.getIndex() < 3)
+                .hasSize(metered ? 0 : 1);
+    }
+
+    @Test
+    void overwrittenRowsAndSmallChunksLeaveTheReplicas() {
+        startServers();
+        RoomId roomId = createRoom(1);
+        for (int step = 0; step < 500; step++) {
+            owner.putRows(0, 1, "value " + step);
+            sendMessage(roomId);
+            simulation.runFor(1000);
+        }
+        simulation.runFor(5000);
+        Map<RoomId, List<EventId>> tips = owner.readRoomTips();
+
+        assertThat(owner.listHolders()).allMatch(holder -> owner.getHostedBytes(holder) < 40_000);
+        owner.restartServer(SimulatedServer::wipeDisk);
+        assertThat(owner.readRoomTips()).isEqualTo(tips);
+    }
+
+    @Test
+    void erasedTextLeavesTheReplicasAndDoesNotReturn() {
+        startServers();
+        RoomId roomId = createRoom(1);
+        SimulatedUser user = simulation.getUser(6);
+        EventId eventId = simulation.awaitResult(user.sendMessages(roomId, 1, 60_000));
+        owner.awaitReplication(5000);
+        assertThat(owner.listHolders()).allMatch(holder -> owner.getHostedBytes(holder) > 30_000);
+
+        simulation.awaitResult(user.sendEvents(
+                roomId, List.of(user.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + eventId + "\"}"))));
+        simulation.runFor(20_000);
+
+        assertThat(owner.listHolders()).allMatch(holder -> owner.getHostedBytes(holder) < 10_000);
+        owner.restartServer(SimulatedServer::wipeDisk);
+        Room room = server.getRoom(roomId);
+        assertThat(room.getEvent(room.findPosition(eventId)).getErasure()).isNotNull();
+    }
+
+    @Test
+    void transferOverAThinLinkSurvivesResetsAndLeavesRoomForMessages() {
+        simulation.getNetwork().addLink(List.of(server), others, 256_000, 600, 0);
+        startServers();
+        RoomId roomId =
+                simulation.createRoom(List.of(server, owner.listHolders().getFirst()));
+        SimulatedServer member = owner.listHolders().getFirst();
+        owner.putRows(0, 5000, "x".repeat(200));
+        for (int step = 0; step < 10; step++) {
+            simulation.runFor(2000);
+            EventId eventId = sendMessage(roomId);
+            simulation.runUntil(() -> member.hasEvent(roomId, eventId), 2500, () -> "the message waits behind the log");
+        }
+        assertThat(owner.getLog().getStatus().getUncopiedCount()).isPositive();
+        simulation.repeatAction(20_000, () -> others.forEach(server.getProcess()::resetConnections));
+
+        owner.awaitReplication(600_000);
+    }
+
+    private static Message rewriteResponse(String behavior, LogMessage response) {
+        if (behavior.equals("stalls") && response instanceof LogMessage.Records) {
+            return new Message.Pong();
+        }
+        return new Message.ServerLog(
+                switch (response) {
+                    case LogMessage.LogList _ when behavior.equals("withholds") -> new LogMessage.LogList(Map.of());
+                    case LogMessage.Records records
+                    when behavior.equals("forges") ->
+                        new LogMessage.Records(records.revision(), List.of(new byte[200]));
+                    case LogMessage.Differences differences
+                    when behavior.equals("claimsEquality") ->
+                        new LogMessage.Differences(differences.revision(), RecordId.END, 0, new TreeMap<>());
+                    default -> response;
+                });
+    }
+
+    private void startServers() {
+        simulation.enableServerLogs();
+        simulation.startServers();
+        simulation.runFor(10_000);
+        owner.putRows(0, 1, "first");
+        owner.awaitReplication(30_000);
+    }
+
+    private RoomId createRoom(int messageCount) {
+        RoomId roomId = simulation.awaitResult(simulation.getUser(6).createRoom("invite"));
+        simulation.awaitResult(simulation.getUser(6).sendMessages(roomId, messageCount, 100));
+        return roomId;
+    }
+
+    private EventId sendMessage(RoomId roomId) {
+        return simulation.awaitResult(simulation.getUser(6).sendMessage(roomId));
+    }
+}

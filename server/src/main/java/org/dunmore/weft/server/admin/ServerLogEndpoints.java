@@ -1,0 +1,87 @@
+package org.dunmore.weft.server.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.serverlog.RecoveryKey;
+import org.dunmore.weft.federation.serverlog.LockedLogs;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.RecoveryKeyFile;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.dunmore.weft.server.http.Router;
+
+/** The operator's commands on the recovery key, and on the server logs of previous keys. */
+record ServerLogEndpoints(AdminContext context) {
+    private static final long WAIT_TIMEOUT_MILLIS = 20_000;
+
+    /** Returns a handler that first waits for the accounts that reachable replicas are returning. */
+    Router.AsyncHandler awaitRows(Router.Handler handler) {
+        return awaitRowsAsync(request -> CompletableFuture.completedFuture(handler.handleRequest(request)));
+    }
+
+    Router.AsyncHandler awaitRowsAsync(Router.AsyncHandler handler) {
+        return request -> context.node().getServerLog().areRowsReady()
+                ? handler.handleRequest(request)
+                : context.server()
+                        .gateway()
+                        .getRecovery()
+                        .awaitCondition(context.node().getServerLog()::areRowsReady, WAIT_TIMEOUT_MILLIS)
+                        .thenComposeAsync(
+                                _ -> handler.handleRequest(request),
+                                context.server().eventLoop());
+    }
+
+    Response reloadRecoveryKey() {
+        try {
+            context.node()
+                    .getServerLog()
+                    .setRecoveryKey(
+                            RecoveryKeyFile.fromConfig(context.setup().config()).readPublicKey());
+            return Response.EMPTY_OBJECT;
+        } catch (ConfigException e) {
+            throw MatrixException.createInvalidParameterError(String.valueOf(e.getMessage()));
+        }
+    }
+
+    Response unlockLogs(Request request) {
+        RecoveryKey key;
+        try {
+            key = RecoveryKey.parseKey(JsonFields.parseBody(request)
+                    .requireOnlyProperties("recovery_key")
+                    .getString("recovery_key"));
+        } catch (MalformedDataException e) {
+            throw MatrixException.createInvalidParameterError(String.valueOf(e.getMessage()));
+        }
+        List<Integer> generations = new ArrayList<>(requireLockedGenerations());
+        if (!getLockedLogs().unlockLogs(key)) {
+            throw MatrixException.createForbiddenError("this is not the recovery key of the server's key generations "
+                    + generations + "; use the one that was printed before the loss");
+        }
+        generations.removeAll(getLockedLogs().listGenerations());
+        return Response.fromJson(Map.of("generations", generations));
+    }
+
+    Response discardLogs() {
+        List<Integer> generations = requireLockedGenerations();
+        getLockedLogs().discardLogs();
+        return Response.fromJson(Map.of("generations", generations));
+    }
+
+    private List<Integer> requireLockedGenerations() {
+        List<Integer> generations = getLockedLogs().listGenerations();
+        if (generations.isEmpty()) {
+            throw MatrixException.createNotFoundError(
+                    "no server in contact holds a locked log of a previous key; \"weft doctor\" shows the unreachable servers");
+        }
+        return generations;
+    }
+
+    private LockedLogs getLockedLogs() {
+        return context.node().getServerLog().getLockedLogs();
+    }
+}

@@ -1,0 +1,95 @@
+package org.dunmore.weft.server.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.dunmore.weft.federation.serverlog.ServerLogStatus;
+import org.dunmore.weft.federation.wire.LogMessage;
+
+/** The state of the server log, as the status, the metrics and {@code weft doctor} show it. docs/admin-api.md defines the fields. */
+public record ServerLogReport(
+        long recordCount,
+        long byteCount,
+        Map<String, Integer> uncopiedRecords,
+        int unarchivedRooms,
+        List<ReplicaRow> replicas,
+        boolean hasRecoveryKey,
+        List<Integer> lockedGenerations,
+        List<String> lockedUserIds,
+        List<String> unsupportedServers,
+        Map<String, Long> hostedBytes) {
+    /** A replica that has not responded for this long is reported. */
+    private static final long MAX_STALLED_MILLIS = 10_000;
+
+    private static final int MAX_LISTED_NAMES = 10;
+
+    /** A server that is selected to store the log. */
+    public record ReplicaRow(String serverName, boolean atOtherSite, boolean current, long stalledMs) {}
+
+    static ServerLogReport collectReport(AdminContext context) {
+        ServerLogStatus status = context.node().getServerLog().getStatus();
+        Map<String, Integer> uncopiedRecords = new TreeMap<>();
+        status.uncopiedCounts()
+                .forEach((table, count) -> uncopiedRecords.put(table.name().toLowerCase(Locale.ROOT), count));
+        return new ServerLogReport(
+                status.recordCount(),
+                status.byteCount(),
+                uncopiedRecords,
+                status.unarchivedRoomCount(),
+                status.replicas().stream()
+                        .map(replica -> new ReplicaRow(
+                                replica.serverName(),
+                                replica.atOtherSite(),
+                                replica.current(),
+                                replica.stalledMillis()))
+                        .toList(),
+                status.hasRecoveryKey(),
+                status.lockedGenerations(),
+                context.clientApi().getAccounts().listLockedUserIds(),
+                status.unsupportedServerNames(),
+                context.node().getLogHost().getBytesByOwner());
+    }
+
+    public List<String> listRespondingReplicas() {
+        return replicas.stream()
+                .filter(replica -> replica.stalledMs < MAX_STALLED_MILLIS)
+                .map(ReplicaRow::serverName)
+                .toList();
+    }
+
+    /** Returns one sentence for each condition that needs the operator. */
+    public List<String> listProblems() {
+        List<String> problems = new ArrayList<>();
+        if (!lockedGenerations.isEmpty()) {
+            problems.add("Other servers hold the accounts of key generations " + lockedGenerations
+                    + ". Run \"weft key recover\".");
+        }
+        if (!lockedUserIds.isEmpty()) {
+            problems.add(lockedUserIds.size() + " accounts are locked after a data loss, including "
+                    + truncateNames(lockedUserIds) + ". Run \"weft user reset-password\" for their owners.");
+        }
+        if (!uncopiedRecords.isEmpty() && listRespondingReplicas().isEmpty()) {
+            problems.add("Only this disk holds these records: " + uncopiedRecords
+                    + ". Restore contact with another server, or run \"weft backup\".");
+        }
+        if (replicas.isEmpty() && !unsupportedServers.isEmpty()) {
+            problems.add(truncateNames(unsupportedServers) + " run a release without the feature " + LogMessage.FEATURE
+                    + ", so they cannot store this server's accounts. Upgrade one.");
+        }
+        if (unarchivedRooms > 0) {
+            problems.add("The server log is full, so only this disk holds the latest events of " + unarchivedRooms
+                    + " rooms. Run \"weft backup\" regularly.");
+        }
+        if (!hasRecoveryKey) {
+            problems.add(
+                    "There is no recovery key, so the accounts would be lost with the server's key. Run \"weft key create-recovery\".");
+        }
+        return problems;
+    }
+
+    private static List<String> truncateNames(List<String> names) {
+        return names.stream().limit(MAX_LISTED_NAMES).toList();
+    }
+}

@@ -1,0 +1,58 @@
+package org.dunmore.weft.server.client.account;
+
+import java.util.Collections;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Merges two concurrent versions of an account. No result accepts a credential that either version has revoked. */
+final class AccountMerge {
+    static final String PASSWORD_HASH = "argon2id";
+
+    /** Marks an account whose holder or password is in doubt. Only the operator can end that. */
+    static final String LOCKED = "locked";
+
+    /** A random ID for each of the latest passwords that the operator has set, oldest first. */
+    private static final String GRANT_IDS = "grant_ids";
+
+    private static final int MAX_GRANT_COUNT = 16;
+    private static final int GRANT_ID_BYTES = 8;
+
+    private AccountMerge() {}
+
+    /** Records in {@code account} that the operator has chosen its password. */
+    static ObjectNode addGrant(ObjectNode account) {
+        ArrayNode grantIds = account.withArrayProperty(GRANT_IDS).add(Secrets.createToken(GRANT_ID_BYTES));
+        if (grantIds.size() > MAX_GRANT_COUNT) {
+            grantIds.remove(0);
+        }
+        return account.retain("user_id", GRANT_IDS, Accounts.ENDED_EVENT_IDS);
+    }
+
+    /** {@code authored} says that this disk wrote {@code preferred} after it had lost {@code other}. */
+    static ObjectNode mergeAccounts(ObjectNode preferred, ObjectNode other, boolean authored) {
+        AccountState state = Collections.max(List.of(AccountState.readFrom(preferred), AccountState.readFrom(other)));
+        if (!(authored && hasFurtherGrant(preferred, other))) {
+            boolean samePassword =
+                    preferred.has(PASSWORD_HASH) && preferred.get(PASSWORD_HASH).equals(other.get(PASSWORD_HASH));
+            if (state == AccountState.ACTIVE && (!samePassword || other.has(LOCKED))) {
+                preferred.put(LOCKED, true);
+            }
+            if (!Devices.getLoginEpoch(preferred).equals(Devices.getLoginEpoch(other))) {
+                Devices.replaceLoginEpoch(preferred);
+            }
+        }
+        if (other.path(Accounts.ENDED_EVENT_IDS).size()
+                > preferred.path(Accounts.ENDED_EVENT_IDS).size()) {
+            preferred.set(Accounts.ENDED_EVENT_IDS, other.get(Accounts.ENDED_EVENT_IDS));
+        }
+        return state.writeTo(preferred);
+    }
+
+    private static boolean hasFurtherGrant(ObjectNode account, ObjectNode other) {
+        JsonNode grantIds = account.path(GRANT_IDS);
+        return !grantIds.isEmpty()
+                && other.path(GRANT_IDS).valueStream().noneMatch(grantIds.get(grantIds.size() - 1)::equals);
+    }
+}

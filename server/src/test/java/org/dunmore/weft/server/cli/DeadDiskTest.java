@@ -1,0 +1,133 @@
+package org.dunmore.weft.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.serverlog.RecoveryKey;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** North loses its disk. South shares no room with it, and stores its server log. */
+class DeadDiskTest extends FederationFixture {
+    private static final String ACCOUNT_DATA_PATH = "/user/@alice:north/account_data/m.direct";
+    private static final String ALIAS_PATH = "/directory/room/%23ward:north";
+    private static final String PROFILE_PATH = "/profile/@alice:north/displayname";
+
+    @Test
+    void firstAnswersAfterAWipeAreThoseFromBeforeIt() throws Exception {
+        alice.sendRequest("PUT", ACCOUNT_DATA_PATH, Map.of("@bob:north", List.of(roomId)));
+        alice.sendRequest("PUT", ALIAS_PATH, Map.of("room_id", roomId));
+        alice.sendRequest("PUT", PROFILE_PATH, Map.of("displayname", "Alice"));
+        alice.sendRequest("PUT", "/directory/list/room/" + roomId, Map.of("visibility", "public"));
+        assertThat(runOn("north", "doctor")).contains("Only this disk holds these records", "accounts=1");
+        addReplica();
+        assertThat(runOn("north", "doctor")).contains("copied to [south]").doesNotContain("Only this disk");
+        List<String> paths =
+                List.of("/joined_rooms", ACCOUNT_DATA_PATH, ALIAS_PATH, PROFILE_PATH, "/devices", "/publicRooms");
+        List<JsonNode> expected = paths.stream().map(alice::get).toList();
+        JsonNode summary = getSummary("north");
+
+        wipeDisk();
+        federation.startServer("north");
+
+        assertThat(paths.stream().map(alice::get)).isEqualTo(expected);
+        assertThat(getSummary("north")).isEqualTo(summary);
+    }
+
+    @Test
+    void recoveryKeyReturnsTheAccountsOfALostKey() throws Exception {
+        addReplica();
+        assertThatThrownBy(() -> runOn("north", "key", "create-recovery")).hasMessageContaining("--replace");
+        String printedLine = runOn("north", "key", "create-recovery", "--replace")
+                .lines()
+                .findFirst()
+                .orElseThrow();
+        awaitReplication();
+        JsonNode summary = getSummary("north");
+        loseDiskAndKey();
+
+        assertThatThrownBy(() -> alice.get("/account/whoami")).hasMessageContaining("retry later");
+        assertThatThrownBy(() -> runRecover(RecoveryKey.generateKey().formatKey()))
+                .hasMessageContaining("not the recovery key");
+        assertThatThrownBy(() -> runRecover("")).hasMessageContaining("40 characters");
+        runRecover("\uFEFF" + printedLine + "\r\n");
+
+        assertThat(alice.get("/joined_rooms").toString()).contains(roomId);
+        assertThat(getSummary("north")).isEqualTo(summary);
+    }
+
+    @Test
+    void discardedLogNoLongerDelaysAnswers() throws Exception {
+        addReplica();
+        loseDiskAndKey();
+
+        runOn("north", "key", "recover", "--discard");
+
+        assertThat(federation
+                        .registerUser("north", "alice")
+                        .get("/joined_rooms")
+                        .path("joined_rooms"))
+                .isEmpty();
+        assertThat(runOn("north", "doctor")).doesNotContain("weft key recover");
+    }
+
+    private void runRecover(String input) {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream(input.getBytes(UTF_8)));
+        try {
+            runOn("north", "key", "recover");
+        } finally {
+            System.setIn(standardInput);
+        }
+    }
+
+    private void loseDiskAndKey() throws Exception {
+        wipeDisk();
+        LocalFederation.runCommand("key", "request", "north", "--output", directory.resolve("north/second"));
+        LocalFederation.runCommand(
+                "federation",
+                "sign",
+                "--replace",
+                "--dir",
+                federation.getRootDirectory(),
+                directory.resolve("north/second.csr"));
+        federation.editConfig("north", "\"server.key\"", "\"second.key\"");
+        federation.editConfig("north", "\"server.crt\"", "\"second.crt\"");
+        Files.delete(directory.resolve("north/server.key"));
+        federation.startServer("north");
+        waitUntil(() -> runOn("north", "doctor").contains("weft key recover"));
+    }
+
+    private void addReplica() throws Exception {
+        federation.addServer("south");
+        String address = HostAndPort.format(ServerConfig.load(federation.getConfigFile("south"))
+                .federation()
+                .listen());
+        federation.editConfig("north", "seeds = []", "seeds = [\"" + address + "\"]");
+        awaitReplication();
+    }
+
+    private void awaitReplication() throws InterruptedException {
+        waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/status")
+                .at("/server_log/replicas/0/current")
+                .asBoolean(false));
+    }
+
+    private void wipeDisk() throws IOException {
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+    }
+}

@@ -1,0 +1,256 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.LogInbox;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server is restored in a split, and the records of its lost disk return at the heal. */
+class AccountMergeTest {
+    private static final String OLD_PASSWORD = "old password";
+    private static final String LOST_PASSWORD = "lost password";
+    private static final String SPLIT_PASSWORD = "split password";
+
+    private final ApiFixture lost = new ApiFixture("camp.test");
+    private ApiFixture restored;
+    private String oldToken;
+
+    @BeforeEach
+    void createBackup() {
+        createUser(lost, OLD_PASSWORD);
+        oldToken = logIn(lost, OLD_PASSWORD);
+        restored = new ApiFixture(lost, lost.store);
+    }
+
+    @Test
+    void lostPasswordChangeEndsALoginWithTheOldPassword() {
+        changePassword(lost, LOST_PASSWORD);
+        String splitToken = logIn(restored, OLD_PASSWORD);
+
+        mergeLogs();
+
+        assertThat(listValidTokens(oldToken, splitToken)).containsExactly(oldToken);
+        assertThat(getUser(restored, oldToken).get("/devices").assertOk().path("devices"))
+                .hasSize(1);
+        assertThat(listValidPasswords()).containsExactly(LOST_PASSWORD);
+    }
+
+    @Test
+    void logoutOfAllDevicesEndsALostLogin() {
+        String lostToken = logIn(lost, OLD_PASSWORD);
+        getUser(restored, oldToken).post("/logout/all", "{}").assertOk();
+        String splitToken = logIn(restored, OLD_PASSWORD);
+
+        mergeLogs();
+
+        assertThat(listValidTokens(oldToken, lostToken, splitToken)).containsExactly(splitToken);
+    }
+
+    @Test
+    void renamedDeviceStaysLoggedOutAndOtherLoginsOfBothSidesStay() {
+        String lostToken = logIn(lost, OLD_PASSWORD);
+        getUser(lost, oldToken).post("/logout", "{}").assertOk();
+        User stale = getUser(restored, oldToken);
+        stale.put("/devices/" + stale.get("/account/whoami").getString("device_id"), "{'display_name':'x'}")
+                .assertOk();
+        String splitToken = logIn(restored, OLD_PASSWORD);
+
+        mergeLogs();
+
+        assertThat(listValidTokens(oldToken, lostToken, splitToken)).containsExactly(lostToken, splitToken);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void concurrentPasswordsLockTheAccount(boolean isLostOneAReset) {
+        if (isLostOneAReset) {
+            resetPassword(lost, LOST_PASSWORD);
+        } else {
+            changePassword(lost, LOST_PASSWORD);
+        }
+        changePassword(restored, SPLIT_PASSWORD);
+
+        mergeLogs();
+
+        assertThat(listValidPasswords()).isEmpty();
+        assertThat(listValidTokens(oldToken)).isEmpty();
+        assertThat(restored.api.getAccounts().listLockedUserIds()).containsExactly("@nurse:camp.test");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void passwordThatTheOperatorSetsAfterTheLossStays(boolean isWiped) {
+        changePassword(lost, LOST_PASSWORD);
+        if (isWiped) {
+            restored = new ApiFixture(lost, new MemoryStore());
+            createUser(restored, SPLIT_PASSWORD);
+        } else {
+            resetPassword(restored, SPLIT_PASSWORD);
+        }
+        String splitToken = logIn(restored, SPLIT_PASSWORD);
+
+        mergeLogs();
+
+        assertThat(listValidPasswords()).containsExactly(SPLIT_PASSWORD);
+        assertThat(listValidTokens(oldToken, splitToken)).containsExactly(splitToken);
+    }
+
+    @Test
+    void strangerWithTheIdOfALostAccountWithoutRoomsIsLocked() {
+        restored = new ApiFixture(lost, new MemoryStore());
+        String strangerToken = restored.registerUser("nurse").accessToken;
+
+        mergeLogs();
+
+        assertThat(listValidTokens(strangerToken)).isEmpty();
+    }
+
+    @Test
+    void returnedAccountDataReachesARunningClient() {
+        String path = "/user/@nurse:camp.test/account_data/";
+        getUser(lost, oldToken).put(path + "m.direct", "{'lost':[]}").assertOk();
+        getUser(restored, oldToken).put(path + "other", "{}").assertOk();
+        String since = getUser(restored, oldToken).get("/sync").getString("next_batch");
+
+        mergeLogs();
+
+        assertThat(getUser(restored, oldToken)
+                        .get("/sync?since=" + since)
+                        .assertOk()
+                        .path("account_data")
+                        .toString())
+                .contains("m.direct")
+                .doesNotContain("other");
+    }
+
+    @Test
+    void onlyALoginThatCanStillReturnGetsARetryableError() {
+        String lostToken = logIn(lost, OLD_PASSWORD);
+        getUser(restored, oldToken).post("/logout", "{}").assertOk();
+        restored.gateway.recovery = new FinishedRecovery() {
+            @Override
+            public boolean mayLackEvents(@Nullable RoomId roomId) {
+                return true;
+            }
+        };
+
+        getUser(restored, lostToken).get("/account/whoami").assertError(503, "ORG.DUNMORE.WEFT_CATCHING_UP");
+        getUser(restored, oldToken).get("/account/whoami").assertError(401, "M_UNKNOWN_TOKEN");
+    }
+
+    @Test
+    void backupOfAnEarlierReleaseUndoesNoChangeBeforeTheUpgrade() {
+        String endedToken = logIn(lost, OLD_PASSWORD);
+        MemoryStore backup = ApiFixture.removeLog(lost.store);
+        getUser(lost, endedToken).post("/logout", "{}").assertOk();
+        String laterToken = logIn(lost, OLD_PASSWORD);
+
+        restoreBackup(backup, new ApiFixture(lost, ApiFixture.removeLog(lost.store)).store);
+
+        assertThat(listValidTokens(oldToken, endedToken, laterToken)).containsExactly(oldToken, laterToken);
+    }
+
+    @Test
+    void reactivationByAnEarlierReleaseFollowsItsBackupAfterTheUpgrade() {
+        ApiFixture.runOnLoop(() -> lost.api.getAccounts().suspendUser("nurse"));
+        MemoryStore backup = ApiFixture.removeLog(lost.store);
+        ApiFixture.submitToLoop(() -> lost.api.getAccounts().reactivateUser("nurse", LOST_PASSWORD))
+                .join();
+
+        restoreBackup(backup, new ApiFixture(lost, ApiFixture.removeLog(lost.store)).store);
+
+        assertThat(listValidPasswords()).containsExactly(LOST_PASSWORD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "password, true",
+        "password, false",
+        "suspension, true",
+        "suspension, false",
+        "logout, true",
+        "logout, false"
+    })
+    void twoStoresOfAnEarlierReleaseReviveNoCredentialInEitherOrder(String change, boolean isBackupOlder) {
+        MemoryStore older = ApiFixture.removeLog(lost.store);
+        switch (change) {
+            case "password" -> resetPassword(lost, LOST_PASSWORD);
+            case "suspension" ->
+                ApiFixture.runOnLoop(() -> lost.api.getAccounts().suspendUser("nurse"));
+            default -> getUser(lost, oldToken).post("/logout", "{}").assertOk();
+        }
+        lost.registerUser("doctor");
+        MemoryStore newer = ApiFixture.removeLog(lost.store);
+
+        restoreBackup(isBackupOlder ? older : newer, isBackupOlder ? newer : older);
+
+        assertThat(listValidTokens(oldToken)).isEmpty();
+        assertThat(listValidPasswords().contains(OLD_PASSWORD)).isEqualTo(change.equals("logout"));
+        assertThat(restored.api.getAccounts().listUserIds()).hasSize(2);
+    }
+
+    private void restoreBackup(MemoryStore backup, MemoryStore replaced) {
+        new DataLoss(DataLoss.Cause.RESTORED_BACKUP, 0).writeTo(backup);
+        ApiFixture.runOnLoop(() -> restored = new ApiFixture(lost, lost.addReplacedLog(replaced, backup)));
+    }
+
+    private void mergeLogs() {
+        ApiFixture.runOnLoop(() -> {
+            restored.addReplacedLog(lost.store, restored.store);
+            LogInbox.mergeRecords(restored.gateway.replicatedStore);
+        });
+    }
+
+    private List<String> listValidPasswords() {
+        return Stream.of(OLD_PASSWORD, LOST_PASSWORD, SPLIT_PASSWORD)
+                .filter(password -> restored.logIn("nurse", password).status() == 200)
+                .toList();
+    }
+
+    private List<String> listValidTokens(String... tokens) {
+        return Stream.of(tokens)
+                .filter(token -> getUser(restored, token).get("/account/whoami").status() != 401)
+                .toList();
+    }
+
+    private void changePassword(ApiFixture server, String password) {
+        getUser(server, oldToken)
+                .post(
+                        "/account/password",
+                        "{'new_password':'%s','auth':{'type':'m.login.password','password':'%s'}}"
+                                .formatted(password, OLD_PASSWORD))
+                .assertOk();
+    }
+
+    private static void createUser(ApiFixture server, String password) {
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().createUser("nurse", password))
+                .join();
+    }
+
+    private static void resetPassword(ApiFixture server, String password) {
+        ApiFixture.submitToLoop(() -> server.api.getAccounts().resetPassword("nurse", password))
+                .join();
+    }
+
+    /** Returns an access token, whose session the server has cached. */
+    private static String logIn(ApiFixture server, String password) {
+        User user = server.toUser(server.logIn("nurse", password));
+        user.get("/account/whoami").assertOk();
+        return user.accessToken;
+    }
+
+    private static User getUser(ApiFixture server, String token) {
+        return server.new User("@nurse:camp.test", token);
+    }
+}
