@@ -46,6 +46,15 @@ def send_gap(user, room_id, generator):
 class StorageTest(ClusterTestCase):
     server_count = 4
 
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        for server in range(2):
+            config_file = cls.directory / "servers" / str(server) / "weft.toml"
+            config_file.write_text("federation.erasure_quarantine_hours = 0.001\n" + config_file.read_text())
+        cls.run_cluster_command("kill", "0-1")
+        cls.run_cluster_command("start", "0-1")
+
     def run_operator_command(self, server, *arguments):
         config_file = self.directory / "servers" / str(server) / "weft.toml"
         subprocess.run([WEFT, *arguments, "--config", config_file], check=True, stdout=subprocess.DEVNULL)
@@ -104,10 +113,6 @@ class StorageTest(ClusterTestCase):
             )
 
     def test_redaction_after_a_ban_erases_the_text_on_the_banned_server_too(self):
-        for server in range(2):
-            config_file = self.directory / "servers" / str(server) / "weft.toml"
-            config_file.write_text("federation.erasure_quarantine_hours = 0.001\n" + config_file.read_text())
-        self.restart_servers("0-1")
         users = self.register_users("user")[:3]
         room_id = self.create_public_room(users)
         event_id = users[1].send_message(room_id, "patient data")

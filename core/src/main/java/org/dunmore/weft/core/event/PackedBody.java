@@ -19,16 +19,14 @@ public record PackedBody(
         int textOffset,
         int textLength,
         @Nullable Erasure erasure) {
-    /** Returns whether the content has no plain form, and contains {@code mxc:}. */
+    /** Returns whether the content contains {@code mxc:}. The text of a plain form can span further properties. */
     public boolean mayHaveMediaUri() {
-        if (form == ContentForm.VERBATIM) {
-            int endOffset = textOffset + textLength - 2;
-            for (int i = findByte(buffer, 'x', textOffset + 1, endOffset);
-                    i < endOffset;
-                    i = findByte(buffer, 'x', i + 1, endOffset)) {
-                if (buffer[i - 1] == 'm' && buffer[i + 1] == 'c' && buffer[i + 2] == ':') {
-                    return true;
-                }
+        int endOffset = textOffset + textLength - 2;
+        for (int i = findByte(buffer, 'x', textOffset + 1, endOffset);
+                i < endOffset;
+                i = findByte(buffer, 'x', i + 1, endOffset)) {
+            if (buffer[i - 1] == 'm' && buffer[i + 1] == 'c' && buffer[i + 2] == ':') {
+                return true;
             }
         }
         return false;
