@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class PersistentBitSet {
     private static final int CHUNK_SHIFT = 9;
     private static final int CHUNK_WORDS = 1 << (CHUNK_SHIFT - 6);
+    private static final int HEADER_BYTES = 16;
     private static final long[] EMPTY_CHUNK = new long[CHUNK_WORDS];
     private static final long[] FULL_CHUNK = new long[CHUNK_WORDS];
 
@@ -49,6 +50,37 @@ public final class PersistentBitSet {
 
     public PersistentBitSet subtract(PersistentBitSet other) {
         return applyMask(other, -1L);
+    }
+
+    /** Returns the number of leading words that equal those of {@code other}, or {@code maxCount} if that is less. */
+    public int countEqualWords(PersistentBitSet other, int maxCount) {
+        for (int chunkIndex = 0; this != other && chunkIndex * CHUNK_WORDS < maxCount; chunkIndex++) {
+            long[] chunk = getChunk(chunks, chunkIndex);
+            long[] otherChunk = getChunk(other.chunks, chunkIndex);
+            for (int word = 0; chunk != otherChunk && word < CHUNK_WORDS; word++) {
+                if (chunk[word] != otherChunk[word]) {
+                    return Math.min(chunkIndex * CHUNK_WORDS + word, maxCount);
+                }
+            }
+        }
+        return maxCount;
+    }
+
+    /** Estimates the heap that this set takes in addition to {@code other}. */
+    public long countUnsharedBytes(@Nullable PersistentBitSet other) {
+        if (this == other) {
+            return 0;
+        }
+        long byteCount = 2L * HEADER_BYTES + (long) Integer.BYTES * chunks.length;
+        for (int chunkIndex = 0; chunkIndex < chunks.length; chunkIndex++) {
+            long[] chunk = chunks[chunkIndex];
+            if (chunk != EMPTY_CHUNK
+                    && chunk != FULL_CHUNK
+                    && (other == null || chunk != getChunk(other.chunks, chunkIndex))) {
+                byteCount += HEADER_BYTES + CHUNK_WORDS * Long.BYTES;
+            }
+        }
+        return byteCount;
     }
 
     /** Returns the elements, ascending. */

@@ -2,7 +2,9 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -55,6 +57,7 @@ public final class PackImport {
     /** The length of the room at the verification, from which {@link #rows} count their positions. */
     private int verifiedLength;
 
+    private int finalFrontier = PackEvents.UNKNOWN_FRONTIER;
     private boolean verified;
     private int authorizedCount;
     private long proofWorkCount;
@@ -142,7 +145,11 @@ public final class PackImport {
         try {
             while (authorizedCount < events.entries.length && getWorkCount() - startWorkCount < workBudget) {
                 if (events.isNew(events.externalCount + authorizedCount)) {
-                    rows.add(authorizeEntry(authorizedCount));
+                    NewRow row = authorizeEntry(authorizedCount, workBudget - (getWorkCount() - startWorkCount));
+                    if (row == null) {
+                        break;
+                    }
+                    rows.add(row);
                 }
                 authorizedCount++;
             }
@@ -153,6 +160,21 @@ public final class PackImport {
             events.cost += getWorkCount() - startWorkCount;
         }
         return authorizedCount == events.entries.length;
+    }
+
+    /**
+     * Does about {@code workBudget} of the resolution of the room's state after the commit, and returns whether it is done.
+     * This step is optional, and follows {@link #authorizeEvents}. Without it, the first reader resolves that state at once.
+     */
+    public boolean resolveFinalState(long workBudget) {
+        long startWorkCount = getWorkCount();
+        if (finalFrontier == PackEvents.UNKNOWN_FRONTIER) {
+            finalFrontier = computeFinalFrontier();
+        }
+        boolean isResolved = finalFrontier == room.getCurrentFrontier()
+                || room.getStateGraph().prepareState(finalFrontier, workBudget);
+        events.cost += getWorkCount() - startWorkCount;
+        return isResolved;
     }
 
     /** Discards what {@link #authorizeEvents} has derived. The pack can then be imported only by a new instance. */
@@ -282,20 +304,24 @@ public final class PackImport {
         }
     }
 
-    private NewRow authorizeEntry(int index) {
+    /** Returns null if the state before the entry is still unresolved after {@code workBudget}. */
+    private @Nullable NewRow authorizeEntry(int index, long workBudget) {
         Pack.Entry entry = events.entries[index];
         PackEvents.Author author = events.authors[index];
         PackedBody body = entry.packedBody();
         int reference = events.externalCount + index;
         int position = verifiedLength + rows.size();
-        if (body.erasure() != null) {
-            checkErasure(index, body.erasure().proof());
-        }
         int frontierBefore =
                 room.getStateGraph().getFrontierBefore(mergeParentFrontiers(entry.references()), entry.format());
         int frontierAfter = frontierBefore;
         if (author.senderKey == null) {
             author.senderKey = room.getStateGraph().findUser(body.sender().userId());
+        }
+        if (!prepareState(author, body, frontierBefore, workBudget)) {
+            return null;
+        }
+        if (body.erasure() != null) {
+            checkErasure(index, body.erasure().proof());
         }
         boolean accepted;
         if (body.isState()) {
@@ -332,6 +358,33 @@ public final class PackImport {
                 frontierBefore,
                 frontierAfter,
                 textBlock == null ? NewRow.NO_BLOCK : verifiedLength);
+    }
+
+    private boolean prepareState(PackEvents.Author author, PackedBody body, int frontier, long workBudget) {
+        if (body.isState()) {
+            return room.getStateGraph().prepareState(frontier, workBudget);
+        }
+        return body.isMerge()
+                || (author.permittingFrontier == frontier && body.hasDefaultType())
+                || room.getStateGraph().prepareMessage(frontier, author.senderKey, body.type(), workBudget);
+    }
+
+    /** Merges the room's frontier with those after the new events that no other cites. */
+    private int computeFinalFrontier() {
+        boolean[] isCited = new boolean[events.frontiersAfter.length];
+        IntSet frontiers = new IntLinkedOpenHashSet();
+        frontiers.add(room.getCurrentFrontier());
+        for (NewRow row : rows.reversed()) {
+            if (!isCited[row.reference()]) {
+                frontiers.add(row.frontierAfter());
+            }
+            for (int reference : row.entry().references()) {
+                isCited[reference] = true;
+            }
+        }
+        StateGraph graph = room.getStateGraph();
+        return graph.getFrontierBefore(
+                graph.mergeFrontiers(frontiers.toIntArray(), frontiers.size()), Event.CURRENT_FORMAT);
     }
 
     private int mergeParentFrontiers(int[] references) {

@@ -107,6 +107,16 @@ final class AuthGraph {
         return records.getField(index, REPLACED_INDEX);
     }
 
+    /** Returns 0 for NONE. */
+    int getLineageLength(int index) {
+        return records.getLineageLength(index);
+    }
+
+    /** See {@link EventRecords#findInLineage}. */
+    int findInLineage(int startIndex, int length) {
+        return records.findInLineage(startIndex, length);
+    }
+
     int getAuthIndex(int index, int role) {
         return records.getField(index, AUTH_INDEXES + role);
     }

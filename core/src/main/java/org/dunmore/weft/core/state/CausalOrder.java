@@ -51,8 +51,18 @@ final class CausalOrder {
     /**
      * Returns the first event of the lineage of {@code startIndex} that is neither {@code ancestor} nor a descendant of it,
      * or NONE. Takes a logarithmic number of steps.
+     *
+     * @param likelyResult NONE, or an ancestor of {@code ancestor} with the key of the lineage
      */
-    int skipDescendants(int startIndex, int ancestor) {
+    int skipDescendants(int startIndex, int ancestor, int likelyResult) {
+        if (ancestor != startIndex && !mayBeAncestor(ancestor, startIndex)) {
+            return startIndex;
+        }
+        int successor = graph.findInLineage(startIndex, graph.getLineageLength(likelyResult) + 1);
+        if (graph.getReplacedIndex(successor) == likelyResult
+                && (successor == ancestor || isAncestor(ancestor, successor))) {
+            return likelyResult;
+        }
         if (isInLineage(ancestor, startIndex)) {
             return AuthGraph.getIndex(graph.getEvent(ancestor).getReplacedEvent());
         }

@@ -53,6 +53,7 @@ final class ConflictedLevels {
                 }
                 work.addOperations(changes.userIdHashes().length, 3);
             }
+            work.finishStep(1, 200);
         }
     }
 

@@ -57,7 +57,7 @@ final class ConflictedSet {
 
         startResolution(base, authDifference.toList());
         addConflictedEvents(conflicted.toList());
-        work.addOperations(2L * otherCount, 150);
+        work.finishStep(6L * otherCount + events.size(), 50);
     }
 
     /** Starts a resolution in which all of {@code eventIndexes}, a superset of {@code base}, are conflicted. */
@@ -115,14 +115,18 @@ final class ConflictedSet {
 
     /** Returns the partial state overwritten with the unconflicted keys. It shares memory with {@code base}. */
     RoomState finishResolution() {
-        IntArrayList toggledIndexes = findChanges();
+        IntArrayList changes = findChanges();
+        work.finishStep(events.size() + 7L, 150);
+        return base.toggleEvents(changes, graph);
+    }
+
+    /** Must follow each resolution, also an abandoned one. */
+    void clearEvents() {
         for (int i = 0; i < events.size(); i++) {
             flags.setInt(events.getInt(i), 0);
             partialState.setInt(graph.getKeyIndex(events.getInt(i)), 0);
         }
-        work.addOperations(events.size() + 7L, 150);
         events = new IntArrayList();
-        return base.toggleEvents(toggledIndexes, graph);
     }
 
     private void startResolution(RoomState base, IntArrayList initialEvents) {

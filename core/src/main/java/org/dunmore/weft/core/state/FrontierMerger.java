@@ -251,7 +251,7 @@ final class FrontierMerger {
      * Visits the elements of {@code frontier}. For a wide frontier this may also visit ancestors of its elements, and
      * skips the frontiers in {@code visitedInputs}.
      */
-    private void visitInputElements(int frontier, IntOpenHashSet visitedInputs, IntConsumer visitor) {
+    void visitInputElements(int frontier, IntOpenHashSet visitedInputs, IntConsumer visitor) {
         if (!table.isWide(frontier)) {
             visitElements(table.getListedElements(frontier), visitor);
             return;

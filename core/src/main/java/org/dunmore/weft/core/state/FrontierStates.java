@@ -16,6 +16,14 @@ interface FrontierStates {
         return true;
     }
 
+    /** Like {@link #prepareState}, before {@link #getEvent}. */
+    default boolean prepareEvent(int frontier, int keyIndex, long workBudget) {
+        return prepareState(frontier, workBudget);
+    }
+
+    /** Releases an unfinished resolution of {@link #prepareState}. */
+    default void cancelPreparation() {}
+
     /** Returns the event for {@code keyIndex} in the state of {@code frontier}. */
     @Nullable
     StateEvent getEvent(int frontier, int keyIndex);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The live events of a region in the lineage of the winning join rule, as they were before a sweep's last step. */
 final class JoinRuleLineage {
     private final AuthGraph graph;
-    private final CausalOrder causalOrder;
+    private final ReplayCache cache;
 
     /** Oldest first. */
     private final List<Entry> entries = new ArrayList<>();
@@ -22,15 +22,9 @@ final class JoinRuleLineage {
     private record Entry(StateEvent event, @Nullable StateEvent newestActive) {}
 
     /** @param active the slots of the events whose restrictions apply */
-    JoinRuleLineage(
-            AuthGraph graph,
-            ReplayRegion region,
-            CausalOrder causalOrder,
-            Verdicts verdicts,
-            BitSet active,
-            int winner) {
+    JoinRuleLineage(AuthGraph graph, ReplayRegion region, Verdicts verdicts, BitSet active, int winner) {
         this.graph = graph;
-        this.causalOrder = causalOrder;
+        cache = region.cache;
         List<StateEvent> events = new ArrayList<>();
         for (int index = winner; region.findSlot(index) != NONE; ) {
             events.add(graph.getEvent(index));
@@ -44,13 +38,17 @@ final class JoinRuleLineage {
         }
     }
 
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
     /** Returns whether the room was closed to the join or knock {@code event}, whose sender has {@code membership}. */
     boolean excludesEntry(StateEvent event, Membership membership) {
         int low = 0;
         int high = entries.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (causalOrder.isAncestor(event.index, entries.get(middle).event.index)) {
+            if (cache.isAncestor(event.index, entries.get(middle).event.index)) {
                 high = middle;
             } else {
                 low = middle + 1;

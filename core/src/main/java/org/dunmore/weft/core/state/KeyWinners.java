@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
+import org.dunmore.weft.core.auth.StateKeyTable;
 
 /** Selects the event that a key maps to after a ranked replay (docs/resolution.md). */
 final class KeyWinners {
@@ -22,7 +23,6 @@ final class KeyWinners {
             .reversed();
 
     private final AuthGraph graph;
-    private final CausalOrder causalOrder;
     private final WrittenEvents heads;
     private final WorkCounter work;
 
@@ -35,7 +35,6 @@ final class KeyWinners {
 
     KeyWinners(AuthGraph graph, CausalOrder causalOrder, WorkCounter work) {
         this.graph = graph;
-        this.causalOrder = causalOrder;
         this.work = work;
         heads = new WrittenEvents(graph, causalOrder);
     }
@@ -45,15 +44,31 @@ final class KeyWinners {
      *
      * @param indexes the events of one key that the region or an input state holds
      */
-    int selectWinner(IntArrayList indexes, Verdicts verdicts) {
-        int[] candidates = indexes.intStream()
-                .map(verdicts::skipCanceledEvents)
-                .filter(index -> index != NONE)
-                .sorted()
-                .toArray();
-        if (candidates.length == 0) {
+    int selectWinner(IntArrayList indexes, ReplayRegion region, Verdicts verdicts) {
+        work.addOperations(indexes.size(), 40);
+        if (graph.getKeyIndex(indexes.getInt(0)) == StateKeyTable.POWER_LEVELS_INDEX) {
+            return LevelsWinner.selectWinner(region, indexes, verdicts);
+        }
+        IntArrayList candidates = new IntArrayList();
+        for (int i = 0; i < indexes.size(); i++) {
+            int index = verdicts.skipCanceledEvents(indexes.getInt(i));
+            // A live event of the region is itself in the list.
+            if (index != NONE && (index == indexes.getInt(i) || region.findSlot(index) == NONE)) {
+                candidates.add(index);
+            }
+        }
+        if (candidates.isEmpty()) {
             return NONE;
         }
+        candidates.sort(null);
+        StateEvent newest = graph.getEvent(candidates.topInt());
+        return newest.isPowerEvent() && newest.getMembership() == Membership.NONE
+                ? selectSetting(candidates.toIntArray(), region.cache, verdicts)
+                : selectHead(candidates.toIntArray(), region.cache);
+    }
+
+    /** Selects among join rules or seals. */
+    private int selectSetting(int[] candidates, ReplayCache cache, Verdicts verdicts) {
         StateEvent newest = graph.getEvent(candidates[candidates.length - 1]);
         boolean isOneLineage = true;
         int sharedLength = newest.lineageLength;
@@ -63,12 +78,7 @@ final class KeyWinners {
             sharedLength = Math.min(sharedLength, length);
         }
         work.addOperations(candidates.length, 100);
-        if (isOneLineage) {
-            return newest.index;
-        }
-        return newest.isPowerEvent() && newest.getMembership() == Membership.NONE
-                ? selectByRank(listLineages(candidates, sharedLength, verdicts))
-                : selectHead(candidates);
+        return isOneLineage ? newest.index : selectByRank(listLineages(candidates, sharedLength, verdicts), cache);
     }
 
     /** Returns the live events of the lineages of {@code candidates}, without the oldest {@code sharedLength} of each. */
@@ -78,7 +88,7 @@ final class KeyWinners {
         for (int index : candidates) {
             while (index != NONE && graph.getEvent(index).lineageLength > sharedLength && visited.add(index)) {
                 StateEvent event = graph.getEvent(index);
-                events.add(rankEvent(event, verdicts, work));
+                events.add(verdicts.rankEvent(index));
                 index = verdicts.skipCanceledEvents(AuthGraph.getIndex(event.getReplacedEvent()));
             }
         }
@@ -86,31 +96,34 @@ final class KeyWinners {
         return events;
     }
 
-    static RankedEvent rankEvent(StateEvent event, Verdicts verdicts, WorkCounter work) {
-        boolean hasDemotion = Restrictions.listLevelChanges(event, work).stream()
-                .anyMatch(change -> Restrictions.isDemotion(event, change));
-        return new RankedEvent(event, verdicts.findRank(event), hasDemotion);
-    }
-
-    private int selectByRank(List<RankedEvent> events) {
+    private static int selectByRank(List<RankedEvent> events, ReplayCache cache) {
         events.sort(RANK_ORDER);
         StateEvent winner = events.getFirst().event;
         for (RankedEvent next : events) {
-            boolean isSuccessor = winner.change.kind() == StateChange.Kind.POWER_LEVELS
-                    ? next.event.hasInLineage(winner)
-                    : causalOrder.isAncestor(winner.index, next.event.index);
-            winner = isSuccessor ? next.event : winner;
+            winner = cache.isAncestor(winner.index, next.event.index) ? next.event : winner;
         }
         return winner.index;
     }
 
-    private int selectHead(int[] candidates) {
+    private int selectHead(int[] candidates, ReplayCache cache) {
         StateEvent winner = graph.getEvent(candidates[candidates.length - 1]);
         int lastHead = NONE;
+        CompactPast lastPast = null;
         for (int i = candidates.length - 1; i >= 0; i--) {
-            StateEvent event = graph.getEvent(candidates[i]);
-            if (event.index != lastHead && heads.addUnlessSuperseded(event.index, lastHead)) {
-                lastHead = event.index;
+            int index = candidates[i];
+            boolean isRepeated = i + 1 < candidates.length && candidates[i + 1] == index;
+            // Two pasts decide for nearly all candidates of a split.
+            if (isRepeated
+                    || (lastPast != null
+                            && (lastPast.contains(index)
+                                    || cache.isAncestor(index, candidates[candidates.length - 1])))) {
+                continue;
+            }
+            work.addOperations(1, 200);
+            if (heads.addUnlessSuperseded(index, lastHead)) {
+                StateEvent event = graph.getEvent(index);
+                lastHead = index;
+                lastPast = i == 0 ? null : cache.getPast(cache.getEvent(index));
                 winner = HEAD_ORDER.compare(event, winner) > 0 ? event : winner;
             }
         }

@@ -61,7 +61,7 @@ final class LevelBranches {
     private @Nullable RankedEvent rankEvent(StateEvent event) {
         return verdicts.isCanceled(event.index)
                 ? null
-                : rankedEvents.computeIfAbsent(event.index, _ -> KeyWinners.rankEvent(event, verdicts, work));
+                : rankedEvents.computeIfAbsent(event.index, _ -> verdicts.rankEvent(event.index));
     }
 
     private static @Nullable RankedEvent selectBetter(@Nullable RankedEvent first, @Nullable RankedEvent second) {

@@ -1,26 +1,26 @@
 package org.dunmore.weft.core.state;
 
 import static org.dunmore.weft.core.state.AuthGraph.NONE;
-import static org.dunmore.weft.core.state.AuthGraph.POWER_LEVELS_ROLE;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.dunmore.weft.core.collection.PersistentBitSet;
-import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.core.auth.StateKeyTable;
 
 /** Decides whether an event ignores a witness of the loss of its power levels, in one sweep (docs/resolution.md). */
 final class LevelWitnesses {
-    private final AuthGraph graph;
     private final ReplayRegion region;
-    private final CausalOrder causalOrder;
+    private final ReplayCache cache;
     private final Verdicts verdicts;
-    private final StateEvent winner;
+    private final WinningLineage winner;
+    private final WinningLineage initialWinner;
     private final long roundRank;
     private final WorkCounter work;
-    private final int[] witnessIndexes;
+
+    /** The slots of the admitted events that had the round's rank at the start of the step. */
+    private final BitSet candidates;
 
     /** By the index of lost power levels: the result of {@link #findLostLevels}. */
     private final Int2IntMap lostLevels = new Int2IntOpenHashMap(0);
@@ -33,32 +33,26 @@ final class LevelWitnesses {
 
     /** @param initialWinner power levels whose lineage counts like that of {@code winner} for the levels of a witness */
     LevelWitnesses(
-            AuthGraph graph,
             ReplayRegion region,
-            CausalOrder causalOrder,
             Verdicts verdicts,
-            BitSet candidates,
-            StateEvent winner,
-            @Nullable StateEvent initialWinner,
+            BitSet admitted,
+            WinningLineage winner,
+            WinningLineage initialWinner,
             long roundRank,
             WorkCounter work) {
-        this.graph = graph;
         this.region = region;
-        this.causalOrder = causalOrder;
         this.verdicts = verdicts;
         this.winner = winner;
+        this.initialWinner = initialWinner;
         this.roundRank = roundRank;
         this.work = work;
-        witnessIndexes = candidates.stream()
-                .filter(slot -> verdicts.getRank(slot) >= roundRank)
-                .map(region::getIndex)
-                .filter(index -> citesLineage(index, winner) || citesLineage(index, initialWinner))
-                .toArray();
+        cache = region.cache;
+        candidates = verdicts.selectByRank(admitted, roundRank);
     }
 
     /** Returns whether {@code event} has live, lost power levels and ignores no witness. Its ancestors must be decided. */
-    boolean lacksWitness(StateEvent event) {
-        int lost = findLostLevels(getLevelsIndex(event.index));
+    boolean lacksWitness(ReplayEvent event) {
+        int lost = winner.isLost(event.levelsIndex) ? findLostLevels(event.levelsIndex) : NONE;
         if (lost == NONE) {
             return false;
         }
@@ -71,16 +65,19 @@ final class LevelWitnesses {
 
     /** Returns the newest live, lost event of a lineage with at least the round's rank, or else the oldest, or NONE. */
     private int findLostLevels(int startIndex) {
+        if (lostLevels.containsKey(startIndex)) {
+            return lostLevels.get(startIndex);
+        }
         IntArrayList path = new IntArrayList();
         int index = startIndex;
-        for (; !lostLevels.containsKey(index) && isLost(index); index = getLevelsIndex(index)) {
+        for (; !lostLevels.containsKey(index) && winner.isLost(index); index = getLevelsIndex(index)) {
             path.add(index);
         }
         int result = lostLevels.getOrDefault(index, NONE);
         while (!path.isEmpty()) {
             index = path.popInt();
             if (!verdicts.isCanceled(index)
-                    && (result == NONE || verdicts.findRank(graph.getEvent(index)) >= roundRank)) {
+                    && (result == NONE || verdicts.findRank(cache.getEvent(index).event) >= roundRank)) {
                 result = index;
             }
             lostLevels.put(index, result);
@@ -90,27 +87,65 @@ final class LevelWitnesses {
     }
 
     private void countWitnesses() {
-        BitSet counted = new BitSet();
+        BitSet countedWords = new BitSet();
+        BitSet countedLevels = new BitSet();
         for (int slot = 0; slot < region.size(); slot++) {
-            int levels = getLevelsIndex(region.getIndex(slot));
-            if (isLost(levels)) {
-                counted.set(region.getIndex(slot));
-            }
-            for (; isLost(levels) && !counted.get(levels); levels = getLevelsIndex(levels)) {
-                counted.set(levels);
+            int levels = region.getEvent(slot).levelsIndex;
+            if (!verdicts.canceled.get(slot) && winner.isLost(levels)) {
+                countedWords.set(region.getIndex(slot) / Long.SIZE);
+                for (; winner.isLost(levels) && !countedLevels.get(levels); levels = getLevelsIndex(levels)) {
+                    countedLevels.set(levels);
+                    countedWords.set(levels / Long.SIZE);
+                }
             }
         }
-        wordIndexes =
-                counted.stream().map(index -> index / Long.SIZE).distinct().toArray();
-        countDigits = new long[wordIndexes.length][Integer.SIZE - Integer.numberOfLeadingZeros(witnessIndexes.length)];
-        for (int witness : witnessIndexes) {
-            PersistentBitSet past = causalOrder.getPast(witness);
+        wordIndexes = countedWords.stream().toArray();
+        int[] witnessSlots = listFirstWitnesses();
+        countDigits = new long[wordIndexes.length][Integer.SIZE - Integer.numberOfLeadingZeros(witnessSlots.length)];
+        for (int slot : witnessSlots) {
+            CompactPast past = cache.getPast(region.getEvent(slot));
             for (int wordNumber = 0; wordNumber < wordIndexes.length; wordNumber++) {
                 incrementCounts(countDigits[wordNumber], past.getWord(wordIndexes[wordNumber]));
             }
-            work.addOperations(wordIndexes.length, 6);
+            work.finishStep(wordIndexes.length, 6);
         }
-        work.addOperations(region.size(), 50);
+        work.finishStep(region.size(), 30);
+    }
+
+    /**
+     * Returns the slots of the witnesses, except some to which every path from lost power levels passes another witness. An
+     * event that ignores such a witness also ignores the other one.
+     */
+    private int[] listFirstWitnesses() {
+        IntArrayList witnessSlots = new IntArrayList();
+        // By slot: whether every path from lost power levels to a child through this event passes a witness.
+        boolean[] isWitnessed = new boolean[region.size()];
+        for (int slot = 0; slot < region.size(); slot++) {
+            ReplayEvent event = region.getEvent(slot);
+            boolean followsWitnesses = areParentsWitnessed(event, isWitnessed);
+            if (!followsWitnesses
+                    && candidates.get(slot)
+                    && (winner.containsLevels(event.levelsIndex) || initialWinner.containsLevels(event.levelsIndex))) {
+                witnessSlots.add(slot);
+                followsWitnesses = true;
+            }
+            isWitnessed[slot] = followsWitnesses
+                    && !(event.keyIndex == StateKeyTable.POWER_LEVELS_INDEX && winner.isLost(event.index));
+        }
+        return witnessSlots.toIntArray();
+    }
+
+    private boolean areParentsWitnessed(ReplayEvent event, boolean[] isWitnessed) {
+        if (event.parentIndexes == null) {
+            return false;
+        }
+        for (int parent : event.parentIndexes) {
+            int slot = region.findSlot(parent);
+            if (slot == NONE || !isWitnessed[slot]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static void incrementCounts(long[] digits, long events) {
@@ -131,15 +166,6 @@ final class LevelWitnesses {
     }
 
     private int getLevelsIndex(int index) {
-        return graph.getAuthIndex(index, POWER_LEVELS_ROLE);
-    }
-
-    private boolean citesLineage(int index, @Nullable StateEvent newestLevels) {
-        StateEvent levels = graph.findEvent(getLevelsIndex(index));
-        return levels != null && newestLevels != null && newestLevels.hasInLineage(levels);
-    }
-
-    private boolean isLost(int levelsIndex) {
-        return levelsIndex != NONE && !winner.hasInLineage(graph.getEvent(levelsIndex));
+        return cache.getEvent(index).levelsIndex;
     }
 }

@@ -5,11 +5,11 @@ import static org.dunmore.weft.core.state.AuthGraph.NONE;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
-import org.dunmore.weft.core.collection.PersistentBitSet;
 
 /**
  * Finds what an event reads in place of a canceled auth event, in one sweep. The lineage alone would not do: a canceled
@@ -21,22 +21,22 @@ final class LiveAncestors {
 
     private static final int MAX_HEADS = 16;
 
-    private final AuthGraph graph;
     private final ReplayRegion region;
-    private final CausalOrder causalOrder;
+    private final ReplayCache cache;
     private final Verdicts verdicts;
     private final WorkCounter work;
     private final LevelBranches levelBranches;
 
     /** By key index: the live events among the first {@link #indexedSlotCount} of the region. */
-    private final Int2ObjectMap<ValuedEventSet> eventsByKey = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<SparseEventSet> eventsByKey = new Int2ObjectOpenHashMap<>(0);
 
+    private final List<ReplayEvent> heads = new ArrayList<>();
+    private final List<CompactPast> headPasts = new ArrayList<>();
     private int indexedSlotCount;
 
-    LiveAncestors(AuthGraph graph, ReplayRegion region, CausalOrder causalOrder, Verdicts verdicts, WorkCounter work) {
-        this.graph = graph;
+    LiveAncestors(ReplayRegion region, Verdicts verdicts, WorkCounter work) {
         this.region = region;
-        this.causalOrder = causalOrder;
+        cache = region.cache;
         this.verdicts = verdicts;
         this.work = work;
         levelBranches = new LevelBranches(verdicts, work);
@@ -44,28 +44,42 @@ final class LiveAncestors {
 
     /** Returns an event index, NONE or AMBIGUOUS. The sweep must have decided all events before {@code slot}. */
     int findReplacement(int slot, int authIndex) {
-        for (; indexedSlotCount < slot; indexedSlotCount++) {
-            if (!verdicts.canceled.get(indexedSlotCount)) {
-                int index = region.getIndex(indexedSlotCount);
-                eventsByKey
-                        .computeIfAbsent(graph.getKeyIndex(index), _ -> new ValuedEventSet(work))
-                        .addEvent(index, 0);
-            }
-        }
-        ValuedEventSet events = eventsByKey.get(graph.getKeyIndex(authIndex));
-        int fallback = verdicts.skipCanceledEvents(authIndex);
+        indexLiveEvents(slot);
         // In the state before this event, its ancestors with the key had lost to the fallback or were canceled.
-        StateEvent oldestCanceled =
-                graph.getEvent(authIndex).findInLineage(StateEvent.getLineageLength(graph.findEvent(fallback)) + 1);
-        List<StateEvent> heads =
-                events == null ? new ArrayList<>() : listHeads(events, region.getIndex(slot), oldestCanceled.index);
-        if (fallback != NONE && heads.stream().noneMatch(head -> causalOrder.isAncestor(fallback, head.index))) {
-            heads.add(graph.getEvent(fallback));
+        ReplayEvent oldestCanceled = verdicts.findOldestCanceled(authIndex);
+        int fallback = oldestCanceled.replacedIndex;
+        SparseEventSet events = eventsByKey.get(oldestCanceled.keyIndex);
+        heads.clear();
+        headPasts.clear();
+        if (events != null) {
+            collectHeads(events, cache.getPast(region.getEvent(slot)), cache.getPast(oldestCanceled));
         }
-        Comparator<StateEvent> order = selectHeadOrder(graph.getEvent(authIndex));
+        if (heads.isEmpty()) {
+            return fallback;
+        }
+        if (fallback != NONE && (uniteHeadPasts(fallback >>> 6) & 1L << fallback) == 0) {
+            heads.add(cache.getEvent(fallback));
+        }
+        if (heads.size() == 1) {
+            return heads.getFirst().index;
+        }
+        Comparator<StateEvent> order = selectHeadOrder(cache.getEvent(authIndex).event);
         return heads.size() > MAX_HEADS
                 ? AMBIGUOUS
-                : AuthGraph.getIndex(heads.stream().max(order).orElse(null));
+                : heads.stream().map(head -> head.event).max(order).orElseThrow().index;
+    }
+
+    private void indexLiveEvents(int endSlot) {
+        BitSet canceled = verdicts.canceled;
+        for (int slot = canceled.nextClearBit(indexedSlotCount);
+                slot < endSlot;
+                slot = canceled.nextClearBit(slot + 1)) {
+            ReplayEvent event = region.getEvent(slot);
+            eventsByKey
+                    .computeIfAbsent(event.keyIndex, _ -> new SparseEventSet())
+                    .addEvent(event.index);
+        }
+        indexedSlotCount = endSlot;
     }
 
     private Comparator<StateEvent> selectHeadOrder(StateEvent authEvent) {
@@ -77,29 +91,29 @@ final class LiveAncestors {
                 : KeyWinners.HEAD_ORDER;
     }
 
-    /**
-     * Returns the maximal elements of {@code events} that are ancestors of the event {@code index} and not of the event
-     * {@code excludingIndex}, or more than MAX_HEADS of them.
-     */
-    private List<StateEvent> listHeads(ValuedEventSet events, int index, int excludingIndex) {
-        List<StateEvent> heads = new ArrayList<>();
-        List<PersistentBitSet> headPasts = new ArrayList<>();
-        PersistentBitSet excluded = causalOrder.getPast(excludingIndex);
-        PersistentBitSet past = causalOrder.getPast(index);
-        for (int wordNumber = events.getWordCount() - 1; wordNumber >= 0; wordNumber--) {
+    /** Collects the maximal {@code events} that are in {@code past} and not in {@code excluded}, or more than MAX_HEADS of them. */
+    private void collectHeads(SparseEventSet events, CompactPast past, CompactPast excluded) {
+        int sharedWordCount = past.countSharedWords(excluded);
+        int wordNumber = events.getWordCount() - 1;
+        for (; wordNumber >= 0 && events.getWordIndex(wordNumber) >= sharedWordCount; wordNumber--) {
             int wordIndex = events.getWordIndex(wordNumber);
-            long bits = events.getWord(wordNumber) & past.getWord(wordIndex) & ~excluded.getWord(wordIndex);
-            for (PersistentBitSet headPast : headPasts) {
-                bits &= ~headPast.getWord(wordIndex);
-            }
+            long bits = events.getWord(wordNumber) & past.getWord(wordIndex);
+            bits = bits == 0 ? 0 : bits & ~excluded.getWord(wordIndex);
+            bits = bits == 0 ? 0 : bits & ~uniteHeadPasts(wordIndex);
             while (bits != 0 && heads.size() <= MAX_HEADS) {
-                int head = wordIndex * Long.SIZE + Long.SIZE - 1 - Long.numberOfLeadingZeros(bits);
-                heads.add(graph.getEvent(head));
-                headPasts.add(causalOrder.getPast(head));
+                heads.add(cache.getEvent(wordIndex * Long.SIZE + Long.SIZE - 1 - Long.numberOfLeadingZeros(bits)));
+                headPasts.add(cache.getPast(heads.getLast()));
                 bits &= ~Long.highestOneBit(bits) & ~headPasts.getLast().getWord(wordIndex);
             }
         }
-        work.addOperations((events.getWordCount() + 30L) * (heads.size() + 1), 3);
-        return heads;
+        work.addOperations((events.getWordCount() - wordNumber + 20L) * (heads.size() + 1), 5);
+    }
+
+    private long uniteHeadPasts(int wordIndex) {
+        long word = 0;
+        for (CompactPast past : headPasts) {
+            word |= past.getWord(wordIndex);
+        }
+        return word;
     }
 }

@@ -5,14 +5,12 @@ import static org.dunmore.weft.core.state.AuthGraph.POWER_LEVELS_ROLE;
 import static org.dunmore.weft.core.state.AuthGraph.ROLE_COUNT;
 import static org.dunmore.weft.core.state.AuthGraph.SENDER_ROLE;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import org.dunmore.weft.core.auth.LevelChange;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.state.Restrictions.Subject;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +23,24 @@ final class RankedReplay {
     /** Limits the trials with active events in a round. The second decides a cycle of which a kept sweep canceled a part. */
     private static final int MAX_ACTIVE_TRIALS = 2;
 
+    private static final int MAX_CACHED_LINEAGES = 4;
+
     private final AuthGraph graph;
     private final ReplayRegion region;
-    private final CausalOrder causalOrder;
+    private final ReplayCache cache;
     private final EventMarks inputMarks;
     private final IntFunction<RoomState> statesAfter;
     private final WinnerSelector winnerSelector;
     private final WorkCounter work;
+    private final BitSet levelsEvents = new BitSet();
+    private final BitSet joinRulesEvents = new BitSet();
     private final BitSet effective = new BitSet();
 
     /** The effective events, and those of fixed keys. No sweep cancels them. */
     private final BitSet protectedEvents = new BitSet();
+
+    /** By the index of a recent winner of the power levels. */
+    private final Int2ObjectLinkedOpenHashMap<WinningLineage> lineages = new Int2ObjectLinkedOpenHashMap<>(0);
 
     interface WinnerSelector {
         /** Returns the index of the event that would win {@code keyIndex} with {@code verdicts}, or NONE. */
@@ -45,14 +50,13 @@ final class RankedReplay {
     RankedReplay(
             AuthGraph graph,
             ReplayRegion region,
-            CausalOrder causalOrder,
             EventMarks inputMarks,
             IntFunction<RoomState> statesAfter,
             WinnerSelector winnerSelector,
             WorkCounter work) {
         this.graph = graph;
         this.region = region;
-        this.causalOrder = causalOrder;
+        cache = region.cache;
         this.inputMarks = inputMarks;
         this.statesAfter = statesAfter;
         this.winnerSelector = winnerSelector;
@@ -61,12 +65,22 @@ final class RankedReplay {
 
     Verdicts replayEvents(BitSet fixedEvents) {
         protectedEvents.or(fixedEvents);
-        Verdicts verdicts = new Verdicts(graph, region, inputMarks.canceled());
+        Verdicts verdicts = new Verdicts(region, inputMarks.canceled());
         BitSet pending = new BitSet();
         for (int slot = 0; slot < region.size(); slot++) {
-            if (Restrictions.isRestricting(region.getEvent(slot))) {
+            ReplayEvent event = region.getEvent(slot);
+            if (event.isRestricting) {
                 pending.set(slot);
             }
+            if (event.keyIndex == StateKeyTable.POWER_LEVELS_INDEX) {
+                levelsEvents.set(slot);
+            } else if (event.keyIndex == StateKeyTable.JOIN_RULES_INDEX) {
+                joinRulesEvents.set(slot);
+            }
+        }
+        for (int slot = 0; slot < region.size() && !pending.isEmpty(); slot++) {
+            cache.prepareEvent(region.getIndex(slot), statesAfter);
+            work.finishStep(1, 20);
         }
         for (int round = 1; !pending.isEmpty(); round++) {
             long roundRank = pending.stream().mapToLong(verdicts::getRank).max().orElseThrow();
@@ -122,6 +136,18 @@ final class RankedReplay {
         protectedEvents.or(slots);
     }
 
+    private WinningLineage getLineage(int winner) {
+        WinningLineage lineage = lineages.getAndMoveToLast(winner);
+        if (lineage == null) {
+            if (lineages.size() == MAX_CACHED_LINEAGES) {
+                lineages.removeFirst();
+            }
+            lineage = new WinningLineage(graph, region, winner, work);
+            lineages.put(winner, lineage);
+        }
+        return lineage;
+    }
+
     /** Applies the effective events and a batch to a copy of the verdicts. */
     private final class Sweep {
         private final Verdicts verdicts;
@@ -131,12 +157,9 @@ final class RankedReplay {
         private final BitSet admitted;
 
         private final long roundRank;
-        private LiveAncestors liveAncestors;
 
         /** By role: what the event that is being authorized reads. */
         private final int[] readIndexes = new int[ROLE_COUNT];
-
-        private final AuthGraph.AuthSelector readSelector = (_, _, role) -> readIndexes[role];
 
         /** By slot of a member event: the highest promotion of its user that follows it. Null until it is needed. */
         private long @Nullable [] promotedLevels;
@@ -148,30 +171,37 @@ final class RankedReplay {
             admitted = (BitSet) effective.clone();
             admitted.or(batch);
             this.roundRank = roundRank;
-            liveAncestors = new LiveAncestors(graph, region, causalOrder, verdicts, work);
         }
 
         Verdicts sweepRegion() {
-            boolean hasLevels = hasEventWithKey(admitted, StateKeyTable.POWER_LEVELS_INDEX);
+            boolean hasLevels = admitted.intersects(levelsEvents);
             // An undecided active event may be a fork that cancels the levels of its witness, and so changes the
             // winner.
             int initialWinner = hasLevels && !active.equals(effective)
                     ? winnerSelector.selectWinner(StateKeyTable.POWER_LEVELS_INDEX, verdicts)
                     : NONE;
-            findConflicts(subject -> subject == Subject.SENDER_LEVEL, this::visitRank)
-                    .forEach(slot -> verdicts.lowerRank(slot, Restrictions.computeNeed(region.getEvent(slot))));
-            findConflicts(_ -> true, this::visitUses).forEach(verdicts.canceled::set);
+            BitSet activeLevels = (BitSet) active.clone();
+            activeLevels.and(levelsEvents);
+            visitConflicts(
+                    activeLevels,
+                    true,
+                    this::visitRank,
+                    slot -> verdicts.lowerRank(
+                            slot, cache.getUses(region.getEvent(slot)).need()));
+            BitSet restricting = (BitSet) active.clone();
+            restricting.andNot(verdicts.applied);
+            restricting.or(activeLevels);
+            visitConflicts(restricting, false, this::visitUses, verdicts.canceled::set);
+            verdicts.applied.or(active);
             int loweringCount = verdicts.loweringCount;
             if (hasLevels) {
-                applyWinningLevels(graph.findEvent(initialWinner));
+                applyWinningLevels(initialWinner);
             }
             authorizeEvents();
             if (verdicts.loweringCount > loweringCount) {
                 int canceledCount = verdicts.canceled.cardinality();
-                findConflicts(subject -> subject != Subject.MEMBERSHIP, this::visitUses)
-                        .forEach(verdicts.canceled::set);
+                visitConflicts(activeLevels, false, this::visitUses, verdicts.canceled::set);
                 if (verdicts.canceled.cardinality() > canceledCount) {
-                    liveAncestors = new LiveAncestors(graph, region, causalOrder, verdicts, work);
                     authorizeEvents();
                 }
             }
@@ -179,135 +209,143 @@ final class RankedReplay {
         }
 
         private void authorizeEvents() {
-            boolean hasJoinRules = hasEventWithKey(active, StateKeyTable.JOIN_RULES_INDEX);
+            boolean hasJoinRules = active.intersects(joinRulesEvents);
             if (hasJoinRules || !verdicts.canceled.isEmpty()) {
                 int winner =
                         hasJoinRules ? winnerSelector.selectWinner(StateKeyTable.JOIN_RULES_INDEX, verdicts) : NONE;
-                JoinRuleLineage joinRules = new JoinRuleLineage(graph, region, causalOrder, verdicts, active, winner);
-                for (int slot = 0; slot < region.size(); slot++) {
-                    if (!verdicts.canceled.get(slot)) {
-                        authorizeEvent(slot, joinRules);
-                    }
+                JoinRuleLineage joinRules = new JoinRuleLineage(graph, region, verdicts, active, winner);
+                LiveAncestors liveAncestors = new LiveAncestors(region, verdicts, work);
+                for (int slot = findLiveSlot(0); slot < region.size(); slot = findLiveSlot(slot + 1)) {
+                    authorizeEvent(slot, joinRules, liveAncestors);
+                    work.finishStep(1, 80);
                 }
-                work.addOperations(region.size(), 50);
             }
         }
 
-        private boolean hasEventWithKey(BitSet slots, int keyIndex) {
-            return slots.stream().anyMatch(slot -> graph.getKeyIndex(region.getIndex(slot)) == keyIndex);
+        private int findLiveSlot(int startSlot) {
+            return verdicts.canceled.nextClearBit(startSlot);
         }
 
         /** Ends the rights that no change revokes, such as those from power levels that lost their key. */
-        private void applyWinningLevels(@Nullable StateEvent initialWinner) {
+        private void applyWinningLevels(int initialWinner) {
             int winner = winnerSelector.selectWinner(StateKeyTable.POWER_LEVELS_INDEX, verdicts);
             if (region.findSlot(winner) == NONE) {
                 return;
             }
-            LevelLineage lineage = new LevelLineage(graph, region, causalOrder, verdicts, admitted, winner, work);
+            WinningLineage winning = getLineage(winner);
+            LevelLineage lineage = new LevelLineage(graph, region, verdicts, admitted, winning, work);
             // Also canceled events: one under lost levels may itself have canceled its witness in this sweep.
             LevelWitnesses witnesses = new LevelWitnesses(
-                    graph,
                     region,
-                    causalOrder,
                     verdicts,
                     admitted,
-                    graph.getEvent(winner),
-                    initialWinner,
+                    winning,
+                    initialWinner == NONE ? winning : getLineage(initialWinner),
                     roundRank,
                     work);
-            for (int slot = 0; slot < region.size(); slot++) {
-                if (verdicts.canceled.get(slot) || verdicts.getRank(slot) > roundRank) {
+            for (int slot = findLiveSlot(0); slot < region.size(); slot = findLiveSlot(slot + 1)) {
+                if (verdicts.getRank(slot) > roundRank) {
                     continue;
                 }
-                StateEvent event = region.getEvent(slot);
-                LevelLineage.WinningLevels levels = lineage.findWinningLevels(event);
+                work.finishStep(1, 80);
+                LevelLineage.WinningLevels levels = lineage.findWinningLevels(slot);
                 if (levels != null
-                        && (!witnesses.lacksWitness(event) || levels.restrictsEvent(verdicts.getRank(slot)))) {
+                        && (!witnesses.lacksWitness(region.getEvent(slot))
+                                || levels.restrictsEvent(verdicts.getRank(slot)))) {
                     verdicts.lowerRank(slot, levels.getSenderLevel());
                     if (!protectedEvents.get(slot) && levels.forbidsEvent()) {
                         verdicts.canceled.set(slot);
                     }
                 }
             }
-            work.addOperations(region.size(), 100);
         }
 
-        private void visitRank(int slot, Restrictions.Visitor visitor) {
-            if (!verdicts.canceled.get(slot) && verdicts.getRank(slot) < roundRank) {
-                Restrictions.visitSenderUses(region.getEvent(slot), verdicts.getRank(slot), visitor);
+        private void visitRank(int slot, ConflictSearch search) {
+            long rank = verdicts.getRank(slot);
+            if (rank < roundRank) {
+                ReplayEvent event = region.getEvent(slot);
+                ReplayEvent.Uses uses = cache.getUses(event);
+                if (uses.need() < rank) {
+                    search.testUses(event, uses.senderLevels(), rank);
+                }
             }
         }
 
-        private void visitUses(int slot, Restrictions.Visitor visitor) {
-            if (verdicts.canceled.get(slot) || protectedEvents.get(slot)) {
+        private void visitUses(int slot, ConflictSearch search) {
+            if (protectedEvents.get(slot)) {
                 return;
             }
-            StateEvent event = region.getEvent(slot);
-            Restrictions.visitMembershipUses(event, visitor);
-            if (verdicts.getRank(slot) < roundRank && !Restrictions.isOwnMembership(event)) {
-                Restrictions.visitSenderUses(event, Restrictions.computeNeed(event), visitor);
-                Restrictions.visitRankUses(event, verdicts.getRank(slot), visitor);
+            ReplayEvent event = region.getEvent(slot);
+            ReplayEvent.Uses uses = cache.getUses(event);
+            search.testUses(event, uses.memberships(), Restrictions.MEMBERSHIP_USE);
+            if (verdicts.getRank(slot) < roundRank && !event.isOwnMembership) {
+                search.testUses(event, uses.senderLevels(), uses.need());
+                search.testUses(event, uses.ranks(), ~verdicts.getRank(slot));
             }
         }
 
-        /** Returns the slots of the events whose uses conflict with a selected restriction of an active event. */
-        private IntStream findConflicts(Predicate<Subject> isSelected, ConflictSearch.UseSource useSource) {
+        /** Visits the slots of the live events whose uses conflict with a restriction of the slots {@code restricting}. */
+        private void visitConflicts(
+                BitSet restricting, boolean onlyDemotions, ConflictSearch.UseSource useSource, IntConsumer visitor) {
             ConflictSearch search = new ConflictSearch(
-                    region,
-                    causalOrder,
-                    inputMarks.everCanceled(),
-                    index -> statesAfter.apply(index).marks.canceled(),
-                    useSource,
-                    work);
-            for (int slot = active.nextSetBit(0); slot >= 0; slot = active.nextSetBit(slot + 1)) {
-                StateEvent event = region.getEvent(slot);
-                Restrictions.visitRestrictions(event, work, (subject, name, value) -> {
-                    if (isSelected.test(subject)) {
-                        search.addRestriction(event.index, subject, name, value);
+                    region, inputMarks.everCanceled(), statesAfter, verdicts.canceled, useSource, work);
+            for (int slot = restricting.nextSetBit(0); slot >= 0; slot = restricting.nextSetBit(slot + 1)) {
+                ReplayEvent event = region.getEvent(slot);
+                for (ReplayEvent.Restriction restriction : cache.getRestrictions(event)) {
+                    if (!onlyDemotions || restriction.right().subject == Subject.SENDER_LEVEL) {
+                        search.addRestriction(event, restriction);
                     }
-                });
+                }
             }
-            return search.findConflicts().stream().map(region::findSlot);
+            BitSet indexes = search.findConflicts();
+            for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+                visitor.accept(region.findSlot(index));
+            }
         }
 
-        private void authorizeEvent(int slot, JoinRuleLineage joinRules) {
-            StateEvent event = region.getEvent(slot);
+        private void authorizeEvent(int slot, JoinRuleLineage joinRules, LiveAncestors liveAncestors) {
+            ReplayEvent event = region.getEvent(slot);
             boolean isSenderAmbiguous = false;
+            boolean hasReplacement = false;
             for (int role = 0; role < ROLE_COUNT; role++) {
-                int authIndex = graph.getAuthIndex(event.index, role);
+                int authIndex = event.authIndexes[role];
                 int authSlot = region.findSlot(authIndex);
-                readIndexes[role] = authSlot != NONE && verdicts.canceled.get(authSlot)
-                        ? liveAncestors.findReplacement(slot, authIndex)
-                        : authIndex;
-                if (readIndexes[role] == LiveAncestors.AMBIGUOUS) {
-                    readIndexes[role] = verdicts.skipCanceledEvents(authIndex);
-                    isSenderAmbiguous |= role == SENDER_ROLE;
+                readIndexes[role] = authIndex;
+                if (authSlot != NONE && verdicts.canceled.get(authSlot)) {
+                    hasReplacement = true;
+                    readIndexes[role] = liveAncestors.findReplacement(slot, authIndex);
+                    if (readIndexes[role] == LiveAncestors.AMBIGUOUS) {
+                        readIndexes[role] = verdicts.skipCanceledEvents(authIndex);
+                        isSenderAmbiguous |= role == SENDER_ROLE;
+                    }
                 }
             }
             int levels = readIndexes[POWER_LEVELS_ROLE];
-            if (levels != graph.getAuthIndex(event.index, POWER_LEVELS_ROLE)) {
-                verdicts.lowerRank(slot, graph.getPowerLevels(levels).getUserLevel(event.change.sender()));
+            if (levels != event.levelsIndex) {
+                verdicts.lowerRank(slot, cache.levels.getUserLevel(levels, event.senderIndex));
             }
-            if (!protectedEvents.get(slot) && isRejected(slot, isSenderAmbiguous, joinRules)) {
+            if (protectedEvents.get(slot)) {
+                return;
+            }
+            boolean isRejected = isSenderAmbiguous || (hasReplacement && !cache.isAuthorized(event, readIndexes));
+            if (isRejected
+                    ? findStanding(slot) <= roundRank
+                    : isExcluded(event, joinRules) && findStanding(slot) < roundRank) {
                 verdicts.canceled.set(slot);
             }
         }
 
-        private boolean isRejected(int slot, boolean isSenderAmbiguous, JoinRuleLineage joinRules) {
-            StateEvent event = region.getEvent(slot);
-            if (isSenderAmbiguous || !graph.isAuthorized(event, readSelector)) {
-                return findStanding(slot) <= roundRank;
+        private boolean isExcluded(ReplayEvent event, JoinRuleLineage joinRules) {
+            if (joinRules.isEmpty() || (event.membership != Membership.JOIN && event.membership != Membership.KNOCK)) {
+                return false;
             }
             Membership membership = StateEvent.getMembershipOrNone(graph.findEvent(readIndexes[SENDER_ROLE]));
-            return (event.getMembership() == Membership.JOIN || event.getMembership() == Membership.KNOCK)
-                    && membership != Membership.JOIN
-                    && joinRules.excludesEntry(event, membership)
-                    && findStanding(slot) < roundRank;
+            return membership != Membership.JOIN && joinRules.excludesEntry(event.event, membership);
         }
 
         /** Returns the level that protects a join from lower users, who could otherwise remove its user indirectly. */
         private long findStanding(int slot) {
-            if (region.getEvent(slot).getMembership() != Membership.JOIN) {
+            if (region.getEvent(slot).membership != Membership.JOIN) {
                 return Long.MIN_VALUE;
             }
             if (promotedLevels == null) {
@@ -321,26 +359,25 @@ final class RankedReplay {
         private long[] computePromotedLevels() {
             long[] levels = new long[region.size()];
             Arrays.fill(levels, Long.MIN_VALUE);
-            effective.stream().forEach(slot -> addPromotions(region.getEvent(slot), levels));
+            for (int slot : region.levelsSlots) {
+                if (effective.get(slot)) {
+                    for (ReplayEvent.Promotion promotion : cache.getPromotions(region.getEvent(slot), statesAfter)) {
+                        if (promotion.level() >= roundRank) {
+                            raiseLevel(levels, promotion.memberIndex(), promotion.level());
+                        }
+                    }
+                }
+            }
             for (int slot = region.size() - 1; slot >= 0; slot--) {
-                raiseLevel(levels, region.getEvent(slot).getReplacedEvent(), levels[slot]);
+                if (levels[slot] != Long.MIN_VALUE) {
+                    raiseLevel(levels, region.getEvent(slot).replacedIndex, levels[slot]);
+                }
             }
             return levels;
         }
 
-        private void addPromotions(StateEvent event, long[] levels) {
-            for (LevelChange change : Restrictions.listLevelChanges(event, work)) {
-                boolean isPromotion = change.scope() == LevelChange.Scope.USER && change.newLevel() > change.oldLevel();
-                StateKey user =
-                        isPromotion && change.newLevel() >= roundRank ? graph.keys.findUser(change.name()) : null;
-                if (user != null) {
-                    raiseLevel(levels, statesAfter.apply(event.index).getByKeyIndex(user.index()), change.newLevel());
-                }
-            }
-        }
-
-        private void raiseLevel(long[] levels, @Nullable StateEvent event, long level) {
-            int slot = region.findSlot(AuthGraph.getIndex(event));
+        private void raiseLevel(long[] levels, int index, long level) {
+            int slot = region.findSlot(index);
             if (slot != NONE) {
                 levels[slot] = Math.max(levels[slot], level);
             }

@@ -8,21 +8,41 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.state.StateCaches.SizedReplayCache;
 
 /** State resolution of {@link org.dunmore.weft.core.auth.RoomVersion#WEFT_1}, in time proportional to the region. */
 final class RankedResolver {
+    /** A smaller region is cheap without the facts of earlier resolutions. */
+    private static final int MIN_CACHED_REGION_SIZE = 128;
+
+    /** After this many smaller regions in a row, a heal has ended and its cache is released. */
+    private static final int MAX_SMALL_REGION_COUNT = 256;
+
     private final AuthGraph graph;
+    private final FrontierTable table;
+    private final FrontierMerger merger;
     private final CausalOrder causalOrder;
     private final WorkCounter work;
-    private final ReplayRegion region;
+    private final StateCaches caches;
+    private final int roomNumber;
     private final KeyWinners winners;
+    private int smallRegionCount = MAX_SMALL_REGION_COUNT;
 
     RankedResolver(
-            AuthGraph graph, FrontierTable table, FrontierMerger merger, CausalOrder causalOrder, WorkCounter work) {
+            AuthGraph graph,
+            FrontierTable table,
+            FrontierMerger merger,
+            CausalOrder causalOrder,
+            WorkCounter work,
+            StateCaches caches,
+            int roomNumber) {
         this.graph = graph;
+        this.table = table;
+        this.merger = merger;
         this.causalOrder = causalOrder;
         this.work = work;
-        region = new ReplayRegion(graph, table, merger, work);
+        this.caches = caches;
+        this.roomNumber = roomNumber;
         winners = new KeyWinners(graph, causalOrder, work);
     }
 
@@ -40,7 +60,11 @@ final class RankedResolver {
             inputMarks = inputMarks.addMarks(other.marks);
         }
         work.addOperations(elements.length + 3L, 300);
-        region.collectEvents(frontier, elements, inputMarks.canceled());
+        SizedReplayCache retained = caches.replays.get(roomNumber, 0);
+        ReplayCache cache = retained != null
+                ? retained.cache()
+                : new ReplayCache(graph, table, causalOrder, work, caches.getMaxReplayBytes());
+        ReplayRegion region = new ReplayRegion(graph, table, merger, cache, work, frontier, inputMarks.canceled());
 
         Int2ObjectMap<IntArrayList> candidatesByKey = new Int2ObjectOpenHashMap<>();
         conflicted.toList().forEach(index -> addCandidate(index, candidatesByKey));
@@ -48,16 +72,21 @@ final class RankedResolver {
         IntArrayList disputedIndexes = disputed.toList();
         work.addOperations(disputedIndexes.size(), 20);
         disputedIndexes.forEach(index -> {
-            StateEvent held = base.getByKeyIndex(graph.getKeyIndex(index));
-            if (held != null && !candidatesByKey.containsKey(graph.getKeyIndex(index))) {
+            int keyIndex = graph.getKeyIndex(index);
+            StateEvent held = candidatesByKey.containsKey(keyIndex) ? null : base.getByKeyIndex(keyIndex);
+            if (held != null) {
                 addCandidate(held.index, candidatesByKey);
             }
         });
+        work.finishStep(region.size(), 80);
         BitSet fixedEvents = new BitSet();
         for (int slot = 0; slot < region.size(); slot++) {
             int index = region.getIndex(slot);
-            int keyIndex = graph.getKeyIndex(index);
-            if (candidatesByKey.containsKey(keyIndex) || base.getByKeyIndex(keyIndex) == null) {
+            int keyIndex = region.getEvent(slot).keyIndex;
+            IntArrayList candidates = candidatesByKey.get(keyIndex);
+            if (candidates != null) {
+                candidates.add(index);
+            } else if (base.getByKeyIndex(keyIndex) == null) {
                 addCandidate(index, candidatesByKey);
             } else if (base.eventIndexes.contains(index)) {
                 fixedEvents.set(slot);
@@ -66,11 +95,10 @@ final class RankedResolver {
         Verdicts verdicts = new RankedReplay(
                         graph,
                         region,
-                        causalOrder,
                         inputMarks,
                         statesAfter,
                         (keyIndex, current) -> candidatesByKey.containsKey(keyIndex)
-                                ? winners.selectWinner(candidatesByKey.get(keyIndex), current)
+                                ? winners.selectWinner(candidatesByKey.get(keyIndex), region, current)
                                 : AuthGraph.getIndex(base.getByKeyIndex(keyIndex)),
                         work)
                 .replayEvents(fixedEvents);
@@ -78,7 +106,8 @@ final class RankedResolver {
         IntArrayList toggledIndexes = new IntArrayList();
         for (Int2ObjectMap.Entry<IntArrayList> entry : candidatesByKey.int2ObjectEntrySet()) {
             int oldIndex = AuthGraph.getIndex(base.getByKeyIndex(entry.getIntKey()));
-            int newIndex = winners.selectWinner(entry.getValue(), verdicts);
+            int newIndex = winners.selectWinner(entry.getValue(), region, verdicts);
+            work.finishStep(1, 200);
             if (oldIndex != newIndex && oldIndex != NONE) {
                 toggledIndexes.add(oldIndex);
             }
@@ -87,7 +116,19 @@ final class RankedResolver {
             }
         }
         work.addOperations(region.size(), 100);
-        return base.toggleEvents(toggledIndexes, graph).replaceMarks(updateMarks(inputMarks, verdicts));
+        retainCache(region);
+        return base.toggleEvents(toggledIndexes, graph).replaceMarks(updateMarks(region, inputMarks, verdicts));
+    }
+
+    /** A full cache is released too, because it may be full of events that have left the region. */
+    private void retainCache(ReplayRegion region) {
+        smallRegionCount =
+                region.size() < MIN_CACHED_REGION_SIZE ? Math.min(smallRegionCount + 1, MAX_SMALL_REGION_COUNT) : 0;
+        if (smallRegionCount == MAX_SMALL_REGION_COUNT || region.cache.isFull()) {
+            caches.replays.remove(roomNumber, 0);
+        } else {
+            caches.replays.put(roomNumber, 0, new SizedReplayCache(region.cache, region.cache.getByteCount()));
+        }
     }
 
     private void addCandidate(int index, Int2ObjectMap<IntArrayList> candidatesByKey) {
@@ -96,7 +137,7 @@ final class RankedResolver {
                 .add(index);
     }
 
-    private EventMarks updateMarks(EventMarks inputMarks, Verdicts verdicts) {
+    private static EventMarks updateMarks(ReplayRegion region, EventMarks inputMarks, Verdicts verdicts) {
         IntArrayList markNumbers = new IntArrayList();
         for (int slot = 0; slot < region.size(); slot++) {
             inputMarks.listUpdate(region.getIndex(slot), verdicts.canceled.get(slot), markNumbers);

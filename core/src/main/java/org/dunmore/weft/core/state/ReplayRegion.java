@@ -1,16 +1,16 @@
 package org.dunmore.weft.core.state;
 
-import static org.dunmore.weft.core.state.AuthGraph.NONE;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import org.dunmore.weft.core.collection.PagedIntArray;
+import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.collection.SparseIntArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events that a ranked replay decides again (docs/resolution.md). An event's <em>slot</em> is its number in the region,
- * in the order of the indexes. One instance serves all resolutions of a room.
+ * in the order of the indexes. A region holds the descendants of each of its events.
  */
 final class ReplayRegion {
     private static final int MEMBER = 1;
@@ -18,31 +18,54 @@ final class ReplayRegion {
     /** Marks a member that is open, or descends from an open member. */
     private static final int OPEN_ANCESTRY = 2;
 
+    final ReplayCache cache;
+
+    /** The slots of the power levels events, ascending. */
+    final int[] levelsSlots;
+
     private final AuthGraph graph;
     private final FrontierTable table;
     private final FrontierMerger merger;
     private final WorkCounter work;
-    private IntArrayList indexes = new IntArrayList();
+    private final int[] indexes;
+
+    /** By slot. Null for an event that the cache has no space for. */
+    private final @Nullable ReplayEvent[] events;
 
     /** By event index: 1 plus the slot, or 0 outside the region. Holds flags while the region is collected. */
-    private final PagedIntArray slots;
+    private final SparseIntArray slots = new SparseIntArray();
 
-    ReplayRegion(AuthGraph graph, FrontierTable table, FrontierMerger merger, WorkCounter work) {
+    /** Collects the region of {@code frontier}, whose input states have {@code canceled} events. */
+    ReplayRegion(
+            AuthGraph graph,
+            FrontierTable table,
+            FrontierMerger merger,
+            ReplayCache cache,
+            WorkCounter work,
+            int frontier,
+            PersistentBitSet canceled) {
         this.graph = graph;
-        slots = graph.createArray();
         this.table = table;
         this.merger = merger;
+        this.cache = cache;
         this.work = work;
+        indexes = collectIndexes(frontier, canceled);
+        events = new ReplayEvent[indexes.length];
+        IntArrayList levels = new IntArrayList();
+        for (int slot = 0; slot < size(); slot++) {
+            slots.setInt(indexes[slot], slot + 1);
+            if (cache.getEvent(indexes[slot]).keyIndex == StateKeyTable.POWER_LEVELS_INDEX) {
+                levels.add(slot);
+            }
+            events[slot] = cache.findCachedEvent(indexes[slot]);
+            work.finishStep(1, 30);
+        }
+        levelsSlots = levels.toIntArray();
     }
 
-    /** Replaces the region with that of {@code frontier}, whose input states have {@code canceled} events. */
-    void collectEvents(int frontier, int[] elements, PersistentBitSet canceled) {
-        for (int slot = 0; slot < size(); slot++) {
-            slots.setInt(getIndex(slot), 0);
-        }
-        slots.ensureSize(graph.size());
-        indexes = new IntArrayList();
-
+    private int[] collectIndexes(int frontier, PersistentBitSet canceled) {
+        int[] elements = merger.getElements(frontier);
+        IntArrayList members = new IntArrayList();
         PersistentBitSet common = intersectPasts(merger.getPast(frontier), IntArrayList.wrap(elements));
         IntArrayList added = merger.getPast(frontier).subtract(common).toList();
         added.addElements(added.size(), elements);
@@ -55,8 +78,7 @@ final class ReplayRegion {
             IntArrayList oldestOpen = new IntArrayList();
             for (int i = 0; i < added.size(); i++) {
                 int index = added.getInt(i);
-                int parentFlags =
-                        index == 0 ? 0 : slots.getInt(table.getNewestElement(graph.getEvent(index).frontierBefore));
+                int parentFlags = index == 0 ? 0 : slots.getInt(table.getNewestElement(graph.getFrontierBefore(index)));
                 boolean isOpen = !common.contains(index) || canceled.contains(index);
                 slots.setInt(index, MEMBER | parentFlags | (isOpen ? OPEN_ANCESTRY : 0));
                 if (parentFlags == 0) {
@@ -66,35 +88,48 @@ final class ReplayRegion {
                     oldestOpen.add(index);
                 }
             }
-            indexes.addAll(added);
+            members.addAll(added);
+            work.finishStep(added.size(), 120);
             pastOfAll = intersectPasts(pastOfAll, oldest);
             PersistentBitSet narrowed = intersectPasts(outside, oldestOpen).subtract(canceled.subtract(pastOfAll));
             added = outside.subtract(narrowed).toList();
             outside = narrowed;
             work.addOperations(graph.size() / 64 + 100, 2);
         }
-        indexes.sort(null);
-        for (int slot = 0; slot < size(); slot++) {
-            slots.setInt(getIndex(slot), slot + 1);
-        }
-        work.addOperations(size(), 50);
+        members.sort(null);
+        return members.toIntArray();
     }
 
     int size() {
-        return indexes.size();
+        return indexes.length;
     }
 
     int getIndex(int slot) {
-        return indexes.elements()[slot];
+        return indexes[slot];
     }
 
-    StateEvent getEvent(int slot) {
-        return graph.getEvent(getIndex(slot));
+    ReplayEvent getEvent(int slot) {
+        ReplayEvent event = events[slot];
+        return event != null ? event : cache.getEvent(indexes[slot]);
+    }
+
+    /**
+     * Returns the elements of the frontier before the event of {@code slot}. For a wide frontier the result may also hold
+     * their ancestors, and omits what an earlier call with the same {@code visitedFrontiers} returned.
+     */
+    int[] listParents(int slot, IntOpenHashSet visitedFrontiers) {
+        ReplayEvent event = getEvent(slot);
+        if (event.parentIndexes != null) {
+            return event.parentIndexes;
+        }
+        IntArrayList parents = new IntArrayList();
+        merger.visitInputElements(event.event.frontierBefore, visitedFrontiers, parents::add);
+        return parents.toIntArray();
     }
 
     /** Returns the slot of the event {@code index}, or NONE if that is NONE or outside the region. */
     int findSlot(int index) {
-        return index == NONE ? NONE : slots.getInt(index) - 1;
+        return slots.getInt(index) - 1;
     }
 
     /** Returns the elements of {@code events} that are ancestors of every event of {@code descendants}. */
@@ -102,7 +137,7 @@ final class ReplayRegion {
         IntSet frontiers = new IntOpenHashSet();
         for (int i = 0; i < descendants.size(); i++) {
             int index = descendants.getInt(i);
-            if (frontiers.add(graph.getEvent(index).frontierBefore)) {
+            if (frontiers.add(graph.getFrontierBefore(index))) {
                 events = events.intersect(merger.getPast(FrontierTable.getSingleton(index)));
                 work.addOperations(graph.size() / 512 + 20, 3);
             }

@@ -13,6 +13,9 @@ import org.dunmore.weft.core.event.Identifiers;
  * subject and name if its value is less. Values that compare the other way are complemented.
  */
 final class Restrictions {
+    /** The value of each use of a membership. That of a removal is 0. */
+    static final long MEMBERSHIP_USE = 1;
+
     enum Subject {
         /** By user: being in the room. */
         MEMBERSHIP,
@@ -28,6 +31,10 @@ final class Restrictions {
 
     interface Visitor {
         void visit(Subject subject, String name, long value);
+    }
+
+    interface UseVisitor {
+        void visit(Subject subject, String name);
     }
 
     private Restrictions() {}
@@ -90,46 +97,43 @@ final class Restrictions {
         }
     }
 
-    static void visitMembershipUses(StateEvent event, Visitor visitor) {
-        visitor.visit(Subject.MEMBERSHIP, event.getSender(), 1);
+    static void visitMembershipUses(StateEvent event, UseVisitor visitor) {
+        visitor.visit(Subject.MEMBERSHIP, event.getSender());
         if (event.getMembership() == Membership.INVITE) {
-            visitor.visit(Subject.MEMBERSHIP, event.getStateKey(), 1);
+            visitor.visit(Subject.MEMBERSHIP, event.getStateKey());
         }
     }
 
-    /** Visits the use of {@code level} by the sender of {@code event}. */
-    static void visitSenderUses(StateEvent event, long level, Visitor visitor) {
-        visitUser(Subject.SENDER_LEVEL, event.getSender(), event.getLevelsBefore(), level, visitor);
+    /** Visits the use of its sender's level by {@code event}. */
+    static void visitSenderUses(StateEvent event, UseVisitor visitor) {
+        visitUser(Subject.SENDER_LEVEL, event.getSender(), event.getLevelsBefore(), visitor);
     }
 
-    /** Visits the thresholds that {@code event} must reach with {@code rank}, and the targets that it must exceed. */
-    static void visitRankUses(StateEvent event, long rank, Visitor visitor) {
+    /** Visits the thresholds that {@code event} must reach with its rank, and the targets that it must exceed. */
+    static void visitRankUses(StateEvent event, UseVisitor visitor) {
         StateChange change = event.change;
         PowerLevels levels = event.getLevelsBefore();
         if (isOwnMembership(event)) {
             return;
         }
         if (event.getMembership() == Membership.INVITE || event.getType().equals(EventTypes.THIRD_PARTY_INVITE)) {
-            visitor.visit(Subject.PROPERTY, LevelChange.INVITE, ~rank);
+            visitor.visit(Subject.PROPERTY, LevelChange.INVITE);
         } else if (change.kind() == StateChange.Kind.SERVER_SEAL) {
-            visitor.visit(Subject.PROPERTY, LevelChange.BAN, ~rank);
-            visitor.visit(Subject.TARGET_LEVEL, "", ~rank);
-            visitor.visit(
-                    Subject.TARGET_LEVEL,
-                    event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()),
-                    ~rank);
+            visitor.visit(Subject.PROPERTY, LevelChange.BAN);
+            visitor.visit(Subject.TARGET_LEVEL, "");
+            visitor.visit(Subject.TARGET_LEVEL, event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
         } else if (change.kind() == StateChange.Kind.MEMBER || change.isSeal()) {
             if (event.getMembership() == Membership.LEAVE) {
-                visitor.visit(Subject.PROPERTY, LevelChange.KICK, ~rank);
+                visitor.visit(Subject.PROPERTY, LevelChange.KICK);
             }
             if (event.getMembership() != Membership.LEAVE || replacesBan(event)) {
-                visitor.visit(Subject.PROPERTY, LevelChange.BAN, ~rank);
+                visitor.visit(Subject.PROPERTY, LevelChange.BAN);
             }
-            visitUser(Subject.TARGET_LEVEL, change.target().stateKey(), levels, ~rank, visitor);
+            visitUser(Subject.TARGET_LEVEL, change.target().stateKey(), levels, visitor);
         } else {
-            visitor.visit(Subject.EVENT_TYPE, event.getType(), ~rank);
+            visitor.visit(Subject.EVENT_TYPE, event.getType());
             if (!levels.listsEventType(event.getType())) {
-                visitor.visit(Subject.PROPERTY, LevelChange.STATE_DEFAULT, ~rank);
+                visitor.visit(Subject.PROPERTY, LevelChange.STATE_DEFAULT);
             }
         }
     }
@@ -155,6 +159,24 @@ final class Restrictions {
         };
     }
 
+    /** Returns a number that is not negative, and equal for two events only if {@link #computeThreshold} always is. */
+    static int classifyThreshold(StateEvent event) {
+        return switch (event.change.kind()) {
+            case MEMBER -> isOwnMembership(event) ? 0 : classifyMemberThreshold(event);
+            case USER_SEAL, SERVER_SEAL -> 1;
+            case POWER_LEVELS, JOIN_RULES, OTHER -> 5 + event.change.key().index();
+            default -> 0;
+        };
+    }
+
+    private static int classifyMemberThreshold(StateEvent event) {
+        return switch (event.getMembership()) {
+            case INVITE -> 2;
+            case LEAVE -> replacesBan(event) ? 3 : 4;
+            default -> 1;
+        };
+    }
+
     private static long computeMemberThreshold(StateEvent event, PowerLevels levels) {
         return switch (event.getMembership()) {
             case INVITE -> levels.getInviteLevel();
@@ -177,10 +199,10 @@ final class Restrictions {
         return StateEvent.getMembershipOrNone(event.getReplacedEvent()) == Membership.BAN;
     }
 
-    private static void visitUser(Subject subject, String userId, PowerLevels levels, long value, Visitor visitor) {
-        visitor.visit(subject, userId, value);
+    private static void visitUser(Subject subject, String userId, PowerLevels levels, UseVisitor visitor) {
+        visitor.visit(subject, userId);
         if (!levels.listsUser(userId)) {
-            visitor.visit(subject, "", value);
+            visitor.visit(subject, "");
         }
     }
 }

@@ -18,17 +18,30 @@ public final class StateCaches {
     final PageCache pages;
     final SizedCache<StateEvent> events;
     final SizedCache<StateKey> keys;
+
+    /** At most one for each room, at position 0. */
+    final SizedCache<SizedReplayCache> replays;
+
     final SizedCache<LevelTable> levelTables =
             new SizedCache<>(MAX_LEVEL_BYTES, table -> LEVEL_ENTRY_OVERHEAD_BYTES + table.getBytes().length);
+
+    /** A cache with its size at the end of its last resolution. */
+    record SizedReplayCache(ReplayCache cache, int byteCount) {}
 
     /** The decoded events take at most twice the heap of {@code pages}, and the decoded keys half. */
     public StateCaches(PageCache pages) {
         this.pages = pages;
         events = new SizedCache<>(2 * pages.getMaxBytes(), StateCaches::estimateBytes);
+        replays = new SizedCache<>(getMaxReplayBytes(), SizedReplayCache::byteCount);
         keys = new SizedCache<>(pages.getMaxBytes() / 2, StateKeyTable::estimateBytes);
     }
 
-    private static int estimateBytes(StateEvent event) {
+    /** Includes the decoded events that the replays refer to, most of which are also in {@link #events}. */
+    long getMaxReplayBytes() {
+        return 2 * pages.getMaxBytes();
+    }
+
+    static int estimateBytes(StateEvent event) {
         return EVENT_OVERHEAD_BYTES
                 + StateKeyTable.estimateBytes(event.change.key())
                 + event.getSender().length()

@@ -14,14 +14,20 @@ final class StateResolver {
     private final RankedResolver rankedResolver;
 
     StateResolver(
-            AuthGraph graph, FrontierTable table, FrontierMerger merger, CausalOrder causalOrder, WorkCounter work) {
+            AuthGraph graph,
+            FrontierTable table,
+            FrontierMerger merger,
+            CausalOrder causalOrder,
+            WorkCounter work,
+            StateCaches caches,
+            int roomNumber) {
         this.graph = graph;
         this.table = table;
         this.merger = merger;
         conflicts = new ConflictedSet(graph, work);
         causalReplay = new CausalReplay(graph, conflicts, causalOrder, work);
         legacyReplay = new LegacyReplay(graph, conflicts);
-        rankedResolver = new RankedResolver(graph, table, merger, causalOrder, work);
+        rankedResolver = new RankedResolver(graph, table, merger, causalOrder, work, caches, roomNumber);
     }
 
     /**
@@ -34,8 +40,16 @@ final class StateResolver {
         if (graph.isRanked()) {
             return rankedResolver.resolveFrontier(frontier, elements, statesAfter);
         }
+        try {
+            return replayConflicts(frontier, elements, statesAfter);
+        } finally {
+            conflicts.clearEvents();
+        }
+    }
+
+    private RoomState replayConflicts(int frontier, int[] elements, IntFunction<RoomState> statesAfter) {
         RoomState base = statesAfter.apply(elements[0]);
-        boolean isFullReplay = requiresFullReplay(frontier, elements);
+        boolean isFullReplay = requiresFullReplay(table, frontier, elements);
         if (isFullReplay) {
             conflicts.collectAll(base, listHistory(frontier, elements));
         } else {
@@ -68,7 +82,7 @@ final class StateResolver {
      * Returns whether the state of {@code frontier} is a replay of its whole past. The state after a legacy event is no
      * input of a causal resolution, because its origin can choose parents for which v2.1 drops a ban.
      */
-    boolean requiresFullReplay(int frontier, int[] elements) {
+    static boolean requiresFullReplay(FrontierTable table, int frontier, int[] elements) {
         for (int element : elements) {
             if (table.isLegacy(FrontierTable.getSingleton(element))) {
                 return !table.isLegacy(frontier);

@@ -9,6 +9,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PersistentBitSet;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateStore implements FrontierStates {
     private static final int MAX_CACHED_STATES = 1024;
+    private static final int MAX_RESOLVED_STATES = 256;
 
     /** Limits the temporary heap of a rebuild. */
     private static final int MAX_DELTAS_PER_BATCH = 16_384;
@@ -34,52 +37,97 @@ final class StateStore implements FrontierStates {
     private final int roomNumber;
     private final AuthGraph graph;
     private final FrontierTable table;
-    private final StateResolver resolver;
+    private final Supplier<StateResolver> resolverFactory;
     private final WorkCounter work;
     private final FrontierCache<RoomState> states;
+
+    /** The results of resolutions. A pack's events must not evict them, because they may have no delta. */
+    private final FrontierCache<RoomState> resolvedStates;
+
     private final Int2ObjectLinkedOpenHashMap<byte[]> uncommittedDeltas = new Int2ObjectLinkedOpenHashMap<>(0);
 
     /** The frontiers that precede a state event. Those that are not singletons have a delta. */
     private final BitSet followedFrontiers = new BitSet();
+
+    // Both are null until a frontier needs them.
+    private @Nullable StateResolver resolver;
+    private @Nullable ResolutionSlicer slicer;
 
     StateStore(
             KeyValueStore store,
             int roomNumber,
             AuthGraph graph,
             FrontierTable table,
-            StateResolver resolver,
+            Supplier<StateResolver> resolverFactory,
             WorkCounter work) {
         this.store = store;
         this.roomNumber = roomNumber;
         this.graph = graph;
         this.table = table;
-        this.resolver = resolver;
+        this.resolverFactory = resolverFactory;
         this.work = work;
         // A state that shares nothing takes under 6 bytes a key and 3 bits an event.
-        states = new FrontierCache<>(
-                graph,
-                table,
-                MAX_CACHED_STATES,
-                () -> 6 * Math.min(graph.keys.size(), graph.size()) + graph.size() / 3,
-                RoomState.EMPTY);
+        IntSupplier maxStateBytes = () -> 6 * Math.min(graph.keys.size(), graph.size()) + graph.size() / 3;
+        states = new FrontierCache<>(graph, table, MAX_CACHED_STATES, maxStateBytes, RoomState.EMPTY);
+        resolvedStates = new FrontierCache<>(graph, table, MAX_RESOLVED_STATES, maxStateBytes, RoomState.EMPTY);
     }
 
     @Override
     public RoomState getState(int frontier) {
-        RoomState state = states.get(frontier);
+        RoomState state = findCachedState(frontier);
         if (state == null && isRebuildable(frontier)) {
             state = states.getOrRebuild(frontier, this::applyDeltas);
         } else if (state == null) {
-            state = resolver.resolveFrontier(frontier, this::getStateAfter);
-            states.put(frontier, state);
+            state = slicer != null && slicer.isResolving(frontier)
+                    ? requireNonNull(slicer.runSlice(frontier, Long.MAX_VALUE))
+                    : getResolver().resolveFrontier(frontier, this::getStateAfter);
+            resolvedStates.put(frontier, state);
         }
         return state;
+    }
+
+    @Override
+    public boolean prepareState(int frontier, long workBudget) {
+        if (isResolved(frontier)) {
+            return true;
+        }
+        if (slicer == null) {
+            slicer = new ResolutionSlicer(resolverFactory.get(), this::getStateAfter, work);
+        }
+        RoomState state = slicer.runSlice(frontier, workBudget);
+        if (state != null) {
+            resolvedStates.put(frontier, state);
+        }
+        return state != null;
+    }
+
+    @Override
+    public boolean prepareEvent(int frontier, int keyIndex, long workBudget) {
+        return isResolved(frontier)
+                || findUnconflictedEvent(frontier, keyIndex) != null
+                || prepareState(frontier, workBudget);
+    }
+
+    private boolean isResolved(int frontier) {
+        return isRebuildable(frontier) || findCachedState(frontier) != null;
+    }
+
+    private @Nullable RoomState findCachedState(int frontier) {
+        RoomState state = states.get(frontier);
+        return state != null ? state : resolvedStates.get(frontier);
+    }
+
+    private StateResolver getResolver() {
+        if (resolver == null) {
+            resolver = resolverFactory.get();
+        }
+        return resolver;
     }
 
     /** Returns the event for {@code keyIndex} in the state of {@code frontier}. Resolves only if it is conflicted. */
     @Override
     public @Nullable StateEvent getEvent(int frontier, int keyIndex) {
-        RoomState state = states.get(frontier);
+        RoomState state = findCachedState(frontier);
         if (state == null && !FrontierTable.isSingleton(frontier)) {
             StateEvent event = findUnconflictedEvent(frontier, keyIndex);
             if (event != null) {
@@ -99,7 +147,7 @@ final class StateStore implements FrontierStates {
             return null;
         }
         int[] elements = table.getListedElements(frontier);
-        if (resolver.requiresFullReplay(frontier, elements)) {
+        if (StateResolver.requiresFullReplay(table, frontier, elements)) {
             return null;
         }
         work.addOperations(elements.length, 20);
@@ -143,6 +191,7 @@ final class StateStore implements FrontierStates {
             writeAscending(toggled, delta);
             uncommittedDeltas.put(frontier, delta.toByteArray());
             followedFrontiers.set(frontier);
+            states.put(frontier, stateBefore);
         }
         IntArrayList toggled = new IntArrayList(2);
         int singleton = FrontierTable.getSingleton(event.index);
@@ -167,6 +216,14 @@ final class StateStore implements FrontierStates {
         uncommittedDeltas.keySet().forEach(followedFrontiers::clear);
         uncommittedDeltas.clear();
         states.removeIf(isRemovedFrontier);
+        resolvedStates.removeIf(isRemovedFrontier);
+    }
+
+    @Override
+    public void cancelPreparation() {
+        if (slicer != null) {
+            slicer.cancelResolution();
+        }
     }
 
     private RoomState getStateAfter(int eventIndex) {

@@ -2,43 +2,45 @@ package org.dunmore.weft.core.state;
 
 import static org.dunmore.weft.core.state.AuthGraph.NONE;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import org.dunmore.weft.core.collection.PersistentBitSet;
+import org.dunmore.weft.core.collection.SparseIntArray;
+import org.dunmore.weft.core.state.KeyWinners.RankedEvent;
 
 /** The canceled events and the ranks at one point of a ranked replay. Events are only ever canceled, and ranks lowered. */
 final class Verdicts {
     /** By slot of the region. */
     final BitSet canceled;
 
+    /** The slots that were active in a sweep that led to these verdicts. Their removals cancel nothing more. */
+    final BitSet applied;
+
     /** How often this instance has lowered a rank. */
     int loweringCount;
 
     private final long[] ranks;
-    private final AuthGraph graph;
     private final ReplayRegion region;
     private final PersistentBitSet canceledInInputs;
 
-    /** By the index of a canceled event: an older event of its lineage, with only canceled events between them. */
-    private final Int2IntMap fallbacks = new Int2IntOpenHashMap(0);
+    /** By the index of a canceled event: the distance to an older one of its lineage, with only canceled events between them. */
+    private final SparseIntArray shortcuts = new SparseIntArray();
 
-    Verdicts(AuthGraph graph, ReplayRegion region, PersistentBitSet canceledInInputs) {
-        this.graph = graph;
+    Verdicts(ReplayRegion region, PersistentBitSet canceledInInputs) {
         this.region = region;
         this.canceledInInputs = canceledInInputs;
         canceled = new BitSet();
+        applied = new BitSet();
         ranks = new long[region.size()];
         for (int slot = 0; slot < ranks.length; slot++) {
-            ranks[slot] = region.getEvent(slot).getSenderLevel();
+            ranks[slot] = region.getEvent(slot).senderLevel;
         }
     }
 
     Verdicts(Verdicts original) {
-        graph = original.graph;
         region = original.region;
         canceledInInputs = original.canceledInInputs;
         canceled = (BitSet) original.canceled.clone();
+        applied = (BitSet) original.applied.clone();
         ranks = original.ranks.clone();
     }
 
@@ -52,6 +54,11 @@ final class Verdicts {
         return slot == NONE ? event.getSenderLevel() : ranks[slot];
     }
 
+    RankedEvent rankEvent(int index) {
+        ReplayEvent event = region.cache.getEvent(index);
+        return new RankedEvent(event.event, findRank(event.event), region.cache.hasDemotion(event));
+    }
+
     void lowerRank(int slot, long level) {
         if (level < ranks[slot]) {
             ranks[slot] = level;
@@ -61,36 +68,50 @@ final class Verdicts {
 
     /** Returns the elements of {@code slots} that are not canceled and have at least {@code minRank}. */
     BitSet selectLiveEvents(BitSet slots, long minRank) {
-        BitSet selected = new BitSet();
-        for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-            if (!canceled.get(slot) && ranks[slot] >= minRank) {
-                selected.set(slot);
+        BitSet live = (BitSet) slots.clone();
+        live.andNot(canceled);
+        return selectByRank(live, minRank);
+    }
+
+    /** Returns the elements of {@code slots} that have at least {@code minRank}. */
+    BitSet selectByRank(BitSet slots, long minRank) {
+        long[] words = slots.toLongArray();
+        for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
+            for (long bits = words[wordIndex]; bits != 0; bits &= bits - 1) {
+                if (ranks[wordIndex * Long.SIZE + Long.numberOfTrailingZeros(bits)] < minRank) {
+                    words[wordIndex] ^= Long.lowestOneBit(bits);
+                }
             }
         }
-        return selected;
+        return BitSet.valueOf(words);
     }
 
-    /** Returns the first event of the lineage of {@code startIndex} that is not canceled, or NONE, with path compression. */
+    /** Returns the first event of the lineage of {@code startIndex} that is not canceled, or NONE. */
     int skipCanceledEvents(int startIndex) {
-        int result = startIndex;
-        while (result != NONE && isCanceled(result)) {
-            result = getFallback(result);
+        return isCanceled(startIndex) ? findOldestCanceled(startIndex).replacedIndex : startIndex;
+    }
+
+    /** Returns the last of the canceled events with which the lineage of {@code startIndex} begins, with path compression. */
+    ReplayEvent findOldestCanceled(int startIndex) {
+        ReplayEvent oldest = followShortcut(startIndex);
+        while (isCanceled(oldest.replacedIndex)) {
+            oldest = followShortcut(oldest.replacedIndex);
         }
-        for (int index = startIndex; index != result; ) {
-            int next = getFallback(index);
-            fallbacks.put(index, result);
+        for (int index = startIndex; index > oldest.index; ) {
+            int next = followShortcut(index).replacedIndex;
+            shortcuts.setInt(index, index - oldest.index);
             index = next;
         }
-        return result;
+        return oldest;
     }
 
-    private int getFallback(int index) {
-        return fallbacks.getOrDefault(
-                index, AuthGraph.getIndex(graph.getEvent(index).getReplacedEvent()));
-    }
-
+    /** Returns false for NONE. */
     boolean isCanceled(int index) {
         int slot = region.findSlot(index);
-        return slot == NONE ? canceledInInputs.contains(index) : canceled.get(slot);
+        return slot == NONE ? index != NONE && canceledInInputs.contains(index) : canceled.get(slot);
+    }
+
+    private ReplayEvent followShortcut(int index) {
+        return region.cache.getEvent(index - shortcuts.getInt(index));
     }
 }

@@ -127,6 +127,10 @@ public enum Table {
     REDACTED_MESSAGES(0xB2),
     REQUESTED_WITHDRAWALS(0x7B),
 
+    // Admission: 0x90-0x97
+    FLOODING_KEYS(0x90),
+    DELIVERED_FORKS(0x91),
+
     // Server log: 0xA0-0xAF
     LOG_ID(0xA0, Kind.PRIMARY),
     LOG_INDEX(0xA1, Kind.PRIMARY),

@@ -92,15 +92,16 @@ class StateResolutionVectorsTest {
             return graph.getState(tips);
         }
         // Each given state holds one tip, and replaces the computed state after that tip.
-        return graph.resolver.resolveFrontier(
-                tips,
-                tip -> testCase.get("state_sets")
-                        .valueStream()
-                        .map(file -> findIndexes(readFile(file.asString())))
-                        .filter(indexes -> indexes.contains(tip))
-                        .map(indexes -> RoomState.EMPTY.toggleEvents(indexes, graph.graph))
-                        .findFirst()
-                        .orElseThrow());
+        return graph.createResolver()
+                .resolveFrontier(
+                        tips,
+                        tip -> testCase.get("state_sets")
+                                .valueStream()
+                                .map(file -> findIndexes(readFile(file.asString())))
+                                .filter(indexes -> indexes.contains(tip))
+                                .map(indexes -> RoomState.EMPTY.toggleEvents(indexes, graph.graph))
+                                .findFirst()
+                                .orElseThrow());
     }
 
     /** Returns the event {@code index}, converted to {@link #version}. */

@@ -15,9 +15,6 @@ public final class RoomBudget {
     public static final int FORK_TIPS_PER_INTERVAL = 64;
     public static final long MERGE_INTERVAL_MILLIS = 10_000;
 
-    private static final long OWN_FORK_EXPIRY_MILLIS = 3_600_000;
-    private static final long FORK_SUSPENSION_MILLIS = 3_600_000;
-
     /** Leaves half of P4's 60 s to the transfer. */
     private static final long MAX_UNPROVEN_DELAY_MILLIS = 30_000;
 
@@ -30,8 +27,6 @@ public final class RoomBudget {
     private final TokenBucket replayedBytes = new TokenBucket(REPLAYED_BYTES_PER_SECOND, MAX_REPLAYED_BYTES);
     private long suspendedUntil = Scheduler.DISTANT_PAST;
     private String evidence = "";
-    private long ownForkCount;
-    private long lastOwnForkMillis;
     private int historicalForkCount;
     private int forkTipCount;
     private long mergeIntervalEnd = Scheduler.DISTANT_PAST;
@@ -78,18 +73,6 @@ public final class RoomBudget {
         return count - excusedCount;
     }
 
-    /**
-     * Counts forks that the peer delivered in its own chain. A member that was away receives the forks of several
-     * restores at once, so up to a pack's limit they prove nothing.
-     */
-    public void recordOwnForks(long now, int count) {
-        ownForkCount = Math.max(0, ownForkCount - (now - lastOwnForkMillis) / OWN_FORK_EXPIRY_MILLIS) + count;
-        lastOwnForkMillis = now;
-        if (ownForkCount > MAX_OWN_FORKS_PER_PACK) {
-            suspendPeer(now + FORK_SUSPENSION_MILLIS, "delivered " + ownForkCount + " forks of its own chain");
-        }
-    }
-
     /** Counts fork tips of any origin that the peer delivered and that this server had to cite. */
     public void recordForkTips(long now, int count) {
         if (now >= mergeIntervalEnd) {
@@ -102,7 +85,7 @@ public final class RoomBudget {
         }
     }
 
-    private void suspendPeer(long endMillis, String cause) {
+    void suspendPeer(long endMillis, String cause) {
         suspendedUntil = Math.max(suspendedUntil, endMillis);
         evidence = cause;
     }

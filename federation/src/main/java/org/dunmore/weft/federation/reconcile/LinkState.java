@@ -41,6 +41,7 @@ public final class LinkState {
         this.sender = sender;
         announcedTips = new AnnouncedTips(local.room());
         connection = peer.getConnection();
+        local.forkFloods().applySuspension(peer.getName(), budget);
     }
 
     public Peer getPeer() {

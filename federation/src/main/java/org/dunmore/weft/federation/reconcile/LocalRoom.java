@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.ForkFloods;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /** This server's copy of a room: its log, who may read it, and how much of it may be sent. */
@@ -11,6 +12,7 @@ record LocalRoom(
         ReadRights rights,
         SendLimit sendLimit,
         PackStore packs,
+        ForkFloods forkFloods,
         BooleanSupplier storageAvailable) {
     boolean isMember(String serverName) {
         return rights.isJoined(serverName);

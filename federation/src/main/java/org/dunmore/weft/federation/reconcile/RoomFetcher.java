@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.federation.admission.ForkFloods;
 import org.dunmore.weft.federation.fetch.FetchReason;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.FetchScheduler.Candidate;
@@ -33,7 +32,6 @@ final class RoomFetcher implements Subscription.Listener {
     private final Dissemination tree;
     private final LocalRoom local;
     private final ReadRights rights;
-    private final ForkFloods forkFloods;
 
     private final InboundStreams streams;
     private final Map<Peer, RoomLink> linksByPeer;
@@ -53,7 +51,6 @@ final class RoomFetcher implements Subscription.Listener {
         this.tree = tree;
         this.local = local;
         rights = local.rights();
-        forkFloods = new ForkFloods(local.room());
     }
 
     /** Starts the trials that are due, and returns whether any announced event is still missing. */
@@ -163,7 +160,7 @@ final class RoomFetcher implements Subscription.Listener {
     public boolean checkForkFlood(Peer peer, long now) {
         // Another server may hold a former key of the peer.
         ServerKey key = peer.findCurrentKey();
-        boolean flooded = key != null && forkFloods.isFlooding(key, local.isJoined(), now);
+        boolean flooded = key != null && local.forkFloods().isFlooding(key, local.isJoined(), now);
         if (flooded) {
             peer.recordProvenFault(now);
         }

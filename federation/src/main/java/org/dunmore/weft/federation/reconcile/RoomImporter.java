@@ -26,10 +26,10 @@ final class RoomImporter {
     /** A send waits for several slices on its way through the event loop. */
     static final int HASHING_SLICE_COST = 2400;
 
-    private static final long AUTHORIZATION_SLICE_WORK = 20_000;
+    private static final long AUTHORIZATION_SLICE_WORK = 10_000;
 
     /** About half a second of work. */
-    private static final int MAX_AWAITED_SLICES = 25;
+    private static final int MAX_AWAITED_SLICES = 50;
 
     private final LocalRoom local;
     private final RefreshBudget refreshBudget;
@@ -49,6 +49,8 @@ final class RoomImporter {
     private int ownForkCount;
     private final ArrayDeque<CompletableFuture<Void>> waitingSends = new ArrayDeque<>();
     private final Alarm sendAlarm;
+    private final ReplayBackpressure backpressure = new ReplayBackpressure();
+    private long waitStartMillis;
 
     /** The slices that the oldest of {@link #waitingSends} has waited for. */
     private int awaitedSliceCount;
@@ -72,10 +74,15 @@ final class RoomImporter {
     /**
      * Completes when the pack that is being authorized, if any, is stored or dropped. Unless the pack was {@link #preempted}
      * before, it completes after {@link #MAX_AWAITED_SLICES} at the latest, and the send then makes the pack start over.
+     * {@link ReplayBackpressure} can extend the wait over later packs.
      */
     CompletableFuture<Void> awaitAuthorization() {
-        if (authorizingStream == null) {
-            return CompletableFuture.completedFuture(null);
+        long now = local.getNow();
+        if (waitingSends.isEmpty()) {
+            if (authorizingStream == null && backpressure.getReleaseMillis(now) <= now) {
+                return CompletableFuture.completedFuture(null);
+            }
+            waitStartMillis = now;
         }
         waitingSends.add(new CompletableFuture<>());
         sendAlarm.wakeAfter(1);
@@ -87,6 +94,8 @@ final class RoomImporter {
         if (authorizingStream != null && !waitingSends.isEmpty()) {
             authorizingStream.runBlockingSlice();
             sendAlarm.wakeAfter(1);
+        } else {
+            releaseSendsIfDue();
         }
     }
 
@@ -105,7 +114,7 @@ final class RoomImporter {
      */
     boolean authorizeSlice(PackSource stream, PackImport packImport) {
         authorizingStream = stream;
-        if (verifySlice(stream, packImport) && packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK)) {
+        if (verifySlice(stream, packImport) && resolveSlice(packImport)) {
             return true;
         }
         if (!preempted && !waitingSends.isEmpty() && ++awaitedSliceCount == MAX_AWAITED_SLICES) {
@@ -113,6 +122,16 @@ final class RoomImporter {
             releaseSends();
         }
         return false;
+    }
+
+    /** Resolves the state after the pack too, while clients still read the state before it. */
+    private boolean resolveSlice(PackImport packImport) {
+        long endWorkCount = room.getWorkCount() + AUTHORIZATION_SLICE_WORK;
+        long startReplayWork = room.getStateGraph().getLongReplayWorkCount();
+        boolean isDone = packImport.authorizeEvents(AUTHORIZATION_SLICE_WORK)
+                && packImport.resolveFinalState(Math.max(1, endWorkCount - room.getWorkCount()));
+        backpressure.recordReplay(room.getStateGraph().getLongReplayWorkCount() - startReplayWork, local.getNow());
+        return isDone;
     }
 
     private boolean verifySlice(PackSource stream, PackImport packImport) {
@@ -149,7 +168,17 @@ final class RoomImporter {
     void endAuthorization(PackSource stream) {
         if (stream.equals(authorizingStream)) {
             authorizingStream = null;
+            awaitedSliceCount = 0;
+            releaseSendsIfDue();
+        }
+    }
+
+    private void releaseSendsIfDue() {
+        long releaseMillis = backpressure.getReleaseMillis(waitStartMillis);
+        if (releaseMillis <= local.getNow()) {
             releaseSends();
+        } else if (!waitingSends.isEmpty()) {
+            sendAlarm.wakeAt(releaseMillis);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.ForkFloods;
 import org.dunmore.weft.federation.fetch.FetchScheduler;
 import org.dunmore.weft.federation.fetch.GapSize;
 import org.dunmore.weft.federation.fetch.SourceStatus;
@@ -79,7 +80,14 @@ public final class RoomReplica {
 
         packs = new PackStore(
                 context, room, shared.packCache, () -> peers.isStorageAvailable() ? sendLimit.getSendableLength() : 0);
-        local = new LocalRoom(context, room, rights, sendLimit, packs, peers::isStorageAvailable);
+        local = new LocalRoom(
+                context,
+                room,
+                rights,
+                sendLimit,
+                packs,
+                new ForkFloods(room, context.store(), scheduler),
+                peers::isStorageAvailable);
         timer = new UpdateTimer(scheduler, this::updateLinks);
         importer = new RoomImporter(local, refreshBudget, () -> owner.mayAuthor(room));
         inboundStreams = new InboundStreams(local, timer, importer, fetchScheduler, peers.getSites(), shared);

@@ -372,7 +372,7 @@ public final class Subscription implements InboundStream.Listener {
             chargedCount = budget.excuseHistoricalForks(chargedCount);
         }
         if (chargedCount > 0) {
-            budget.recordOwnForks(local.getNow(), chargedCount);
+            local.forkFloods().recordOwnForks(peer.getName(), chargedCount, budget);
         }
         if (forkTipCount > 0) {
             budget.recordForkTips(local.getNow(), forkTipCount);

@@ -9,6 +9,8 @@ import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
+import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,26 @@ class ForkFloodTest {
         assertThat(fixture.getHonestRooms())
                 .allSatisfy(
                         room -> assertThat(room.getChains().getBranchCount()).isGreaterThan(ForkFlood.FORK_COUNT));
+    }
+
+    @Test
+    void restartGivesAnAttackerNoNewBudget() {
+        AttackFixture fixture = createFixture(new Attacker(1, Behavior.STATE_FORK_FLOOD));
+        fixture.startAttacks();
+        fixture.measureDelivery(ATTACK_MILLIS / 2);
+        int stateEventCount =
+                fixture.getHonestRooms().getFirst().getStateGraph().getCommittedEventCount();
+
+        for (SimulatedServer server : fixture.getHonestServers()) {
+            server.kill();
+            server.start();
+        }
+        fixture.measureDelivery(ATTACK_MILLIS / 4);
+
+        assertThat(stateEventCount).isGreaterThan(RoomBudget.MAX_OWN_FORKS_PER_PACK);
+        assertThat(fixture.getHonestRooms())
+                .allSatisfy(room -> assertThat(room.getStateGraph().getCommittedEventCount())
+                        .isEqualTo(stateEventCount));
     }
 
     private AttackFixture createFixture(Attacker... attackers) {

@@ -2,8 +2,12 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.admission.ForkFloods;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,7 +19,19 @@ class ForkProbationTest {
     void onlyFrequentForksAreAFlood(long intervalMillis, boolean isFlood) {
         Fixture fixture = Fixture.createFixture(2);
         ServerKey key = fixture.getServer(0).getIdentity().certificate().key();
-        ForkFloods floods = new ForkFloods(fixture.getRoom(1));
+        TimeSource time = new TimeSource() {
+            @Override
+            public long getMonotonicMillis() {
+                return fixture.simulation().getNowMillis();
+            }
+
+            @Override
+            public long getWallMillis() {
+                return 0;
+            }
+        };
+        ForkFloods floods =
+                new ForkFloods(fixture.getRoom(1), new MemoryStore(), new Scheduler(time, new SplittableRandom(1)));
         for (int count = 1; count <= 36; count++) {
             fixture.simulation().runFor(3_600_000);
             fixture.forkByRestore();

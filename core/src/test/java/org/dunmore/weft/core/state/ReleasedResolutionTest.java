@@ -1,0 +1,77 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.function.ObjIntConsumer;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.event.Event;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The released room versions must give the verdicts and states that their release recorded, however the work is divided. */
+class ReleasedResolutionTest {
+    /** Holds the facts of a few hundred events, so that a replay finds some cached and derives the others. */
+    private static final long SMALL_CACHE_BYTES = 200 << 10;
+
+    private static final long SLICE_WORK = 300;
+
+    @ParameterizedTest
+    @CsvFileSource(resources = "/released-resolutions.csv")
+    void resultsEqualTheRecordedOnes(int seed, long causalHash, long rankedHash) {
+        assertThat(computeHash(RoomVersion.MATRIX_12, seed)).as("version 12").isEqualTo(causalHash);
+        assertThat(computeHash(RoomVersion.WEFT_1, seed)).as("ranked").isEqualTo(rankedHash);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
+    void longReplayRunsInShortSlices(RoomVersion version) {
+        TestRoom room = TestRoom.createPublicRoom(version, Event.CURRENT_FORMAT);
+        int base = room.frontier;
+        int[] sides = new int[2];
+        for (int side = 0; side < sides.length; side++) {
+            room.frontier = base;
+            for (int index = 0; index < 10_000; index++) {
+                String userId = "@user" + index % 100 + ":east";
+                room.setMembership(userId, userId, "join");
+                sides[side] = room.setMembership(TestRoom.CREATOR, userId, "leave");
+            }
+        }
+        int frontier = room.mergeBranches(sides);
+
+        int sliceCount = 0;
+        for (boolean isDone = false; !isDone; sliceCount++) {
+            long startWork = room.graph.getWorkCount();
+            isDone = room.graph.prepareState(frontier, 1000);
+            assertThat(room.graph.getWorkCount() - startWork).isLessThan(10_000);
+        }
+
+        assertThat(sliceCount).isGreaterThan(10);
+        long endWork = room.graph.getWorkCount();
+        assertThat(room.getState().size()).isEqualTo(103);
+        assertThat(room.graph.getWorkCount()).isEqualTo(endWork);
+    }
+
+    static long computeHash(RoomVersion version, int seed) {
+        long cacheBytes = seed % 7 == 1 ? SMALL_CACHE_BYTES : PageCache.DEFAULT_MAX_BYTES;
+        return new StagedHistory(version, seed, cacheBytes, createSlicer(new Random(seed))).getHash();
+    }
+
+    /** Between slices it resolves other frontiers, cancels the resolution, or leaves the rest to the reader. */
+    private static ObjIntConsumer<StateGraph> createSlicer(Random random) {
+        return (graph, frontier) -> {
+            while (random.nextInt(8) > 0 && !graph.prepareState(frontier, SLICE_WORK)) {
+                int[] others = random.ints(3, 0, graph.graph.size())
+                        .map(FrontierTable::getSingleton)
+                        .toArray();
+                graph.getState(graph.mergeFrontiers(others, others.length));
+                if (random.nextInt(8) == 0) {
+                    graph.commit();
+                    graph.rollback();
+                }
+            }
+        };
+    }
+}
