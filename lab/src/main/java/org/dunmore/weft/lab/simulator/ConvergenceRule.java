@@ -68,7 +68,7 @@ final class ConvergenceRule {
     }
 
     /** Returns whether {@code server} can dial {@code member}, and has its address or can ask another server for it. */
-    private boolean canConnect(SimulatedServer server, SimulatedServer member) {
+    boolean canConnect(SimulatedServer server, SimulatedServer member) {
         return simulation.getNetwork().canDial(server, member)
                 && simulation.getServers().stream()
                         .anyMatch(other -> !other.equals(server) && canAskForAddresses(server, other));

@@ -90,7 +90,8 @@ final class RandomRun {
         faults.restartSomeServers();
         workload.sendFromAllMembers();
         awaitConvergence(workload);
-        resourceChecker.checkBytes(faults.getFaultCount());
+        new InviteRule(simulation, convergenceRule).awaitInvites(workload.getUsers());
+ resourceChecker.checkBytes(faults.getFaultCount());
         return new Summary(
                 simulation.queue.getStepCount(),
                 simulation.checker.getEventCount(),

@@ -157,7 +157,7 @@ final class RandomWorkload {
                     case TOPIC -> sendState(user, roomId, "m.room.topic", "{\"topic\":\"" + random.nextInt() + "\"}");
                     case JOIN -> user.joinRoom(roomId, target.server());
                     case INVITE -> user.setMembership(roomId, target, "invite");
-                    case LEAVE -> user.leaveRoom(roomId);
+                    case LEAVE -> user.hasRemoteInvite(roomId) ? declineInvite(user, roomId) : user.leaveRoom(roomId);
                     case KICK -> user.setMembership(roomId, target, "leave");
                     case BAN -> user.setMembership(roomId, target, "ban");
                     case SET_POWER -> changePower(user, roomId, target);
@@ -170,7 +170,11 @@ final class RandomWorkload {
                 });
     }
 
-    /** Sends one message from each user who is joined on a running server, in each room. */
+    List<SimulatedUser> getUsers() {
+ return users;
+ }
+
+ /** Sends one message from each user who is joined on a running server, in each room. */
     void sendFromAllMembers() {
         for (RoomId roomId : roomIds) {
             for (SimulatedUser user : users) {
@@ -290,7 +294,12 @@ final class RandomWorkload {
                 roomId, List.of(user.createBody(EventTypes.REDACTION, null, "{\"redacts\":\"" + targetId + "\"}")));
     }
 
-    private CompletableFuture<?> changePower(SimulatedUser user, RoomId roomId, SimulatedUser target) {
+    private static CompletableFuture<?> declineInvite(SimulatedUser user, RoomId roomId) {
+ user.declineInvite(roomId);
+ return CompletableFuture.completedFuture(null);
+ }
+
+ private CompletableFuture<?> changePower(SimulatedUser user, RoomId roomId, SimulatedUser target) {
         Room room = user.server().findRoom(roomId);
         StateEvent current = room == null ? null : room.getCurrentState().get(EventTypes.POWER_LEVELS, "");
         if (room == null || current == null) {

@@ -67,7 +67,11 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                 .thenApply(Result::getEventId);
     }
 
-    /** Declines the invite that another server has reported, if there is one. */
+    boolean hasRemoteInvite(RoomId roomId) {
+ return server.getNode().getInvites(id).stream().anyMatch(invite -> invite.roomId().equals(roomId));
+ }
+
+ /** Declines the invite that another server has reported, if there is one. */
     public void declineInvite(RoomId roomId) {
         server.getProcess().runTask(() -> server.getNode().declineInvite(id, roomId));
     }
