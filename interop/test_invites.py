@@ -53,7 +53,7 @@ class InviteTest(ClusterTestCase):
 
         with ThreadPoolExecutor(len(senders)) as executor:
             list(executor.map(send_messages, senders))
-        # With a stored history above the limit, the fetch is refused at any speed of the link.
+        # The invitee's server keeps a copy that lacks the invite.
         invitee.join_room(room_id, inviter)
         await_event(room_id, invitee.send_message(room_id, "barrier"), [inviter])
         invitee.leave_room(room_id)
@@ -69,7 +69,7 @@ class InviteTest(ClusterTestCase):
         invitee.leave_room(room_id)
 
         wait_until("the invite has ended", lambda: get_member()["membership"] == "leave")
-        self.assertEqual(get_member().get("reason"), "The invitee declined")
+        self.assertEqual(get_member(), {"membership": "leave"})
         invitee.join_room(room_id, inviter)
         wait_until("the inviter sees the join", lambda: get_member()["membership"] == "join")
 

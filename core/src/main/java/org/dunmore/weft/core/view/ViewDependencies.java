@@ -10,7 +10,7 @@ public final class ViewDependencies {
     /** The position of each sender's ban, or -1. */
     final Map<String, Integer> banPositionsBySender = new HashMap<>();
 
-    final int ruleVersion;
+    int ruleVersion;
 
     /** Whether a redaction was evaluated. Its effect can change with any new event. */
     boolean hasRedaction;

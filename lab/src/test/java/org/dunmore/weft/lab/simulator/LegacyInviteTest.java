@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ViewDependencies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -110,12 +112,16 @@ class LegacyInviteTest {
                     .forEach(table -> store.scanPrefix(table.createKey(), (key, _) -> keys.add(key)));
             keys.forEach(store::delete);
         });
-        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        RoomView view = fixture.getServer(0).getProcess().getView(fixture.getRoom(0));
+ ViewDependencies dependencies = view.createDependencies();
+ assertThat(view.showEvent(fixture.getRoom(0).getLength() - 1, dependencies)).isNull();
+ simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
-        assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
-    }
+ assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
+ assertThat(view.isUnchanged(dependencies)).isFalse();
+ }
 
-    private void changeStore(int index, Consumer<KeyValueStore> change) {
+ private void changeStore(int index, Consumer<KeyValueStore> change) {
         ServerProcess process = fixture.getServer(index).getProcess();
         process.runTask(() -> {
             change.accept(process.disk);
