@@ -12,6 +12,6 @@ A direct chat whose invitee's server is unreachable gets version 12 too.
 **Open.** An invite to a ranked room that is written while the earlier server is unreachable cannot be declined before its upgrade: that release drops a decline at any refusal.
 The inviter sees `outdated_server`.
 
-**Tests.** `InviteeReleaseTest`. `RoomVersionTest.earlierReleaseCanDeclineAnInviteToARankedRoom` is expected to fail.
+**Tests.** `InviteeReleaseTest`. A [signed decline](invites.md) needs no support for the version: `RoomVersionTest.declineNeedsNoSupportForTheRoomVersion`.
 
 **Cost.** A first invite to a server waits for a handshake, at most 2 s. A direct chat that starts in a split before any contact has version 12, also between upgraded servers.

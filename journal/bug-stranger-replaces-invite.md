@@ -1,6 +1,6 @@
 # A server outside a room replaces an invite to it
 
-**Open.** From [the recorded bugs](recorded-bugs.md). A server that knows a room's ID sends a user an invite under that ID, and `/sync` shows it in place of the true one. Both are stored, and a join asks both servers.
+**Fixed** [later](invites.md): the first invite stays listed, and a decline ends only the listed one. From [the recorded bugs](recorded-bugs.md). A server that knows a room's ID sends a user an invite under that ID, and `/sync` shows it in place of the true one. Both are stored, and a join asks both servers.
 
 **Cause.** Only the room's history tells the two apart, and the invitee's server has none.
 
@@ -12,4 +12,4 @@ Asking each inviting server about the other's invite gives two denials, of which
 
 A fix needs a check of a history that stores nothing.
 
-**Test.** `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt`, expected to fail.
+**Test.** `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt`.

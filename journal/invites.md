@@ -1,18 +1,59 @@
-# Declining an invite to a remote room
+# Invites and declines of users outside a room
 
-**Problem.** A decline deleted the invite only on the user's server. The room listed the user as invited for ever, and the invite came
-back as soon as another local user joined. A leave must descend from the invite, and a server stores only causally closed history.
+The result is in [docs/invites.md](../docs/invites.md).
 
-The first two options were rejected by reasoning and not built.
+## Problem
+
+- A leave must descend from its invite, so a decline fetched the room. Five seconds after one mistaken invite and its decline, the invitee's operator could export a private history.
+- Invites and withdrawals were one-time messages about state that a merge can reverse, and the sender recorded their delivery, which a restore falsifies. Six classes patched single cases, and the tests of further ones were expected to fail.
+- Each undelivered invite took up to 1,400 bytes of heap.
+
+## Declines
 
 | Option | Assessment |
 |---|---|
-| The inviting server withdraws the invite in the inviter's name | Needs the power to kick. In a direct chat both users are creators, and that is the most common decline. |
-| Fetch the history as for a join, without a limit | Declining spam would store a room of the spammer's choice. |
-| Fetch at most 5,000 events in the background, then write the leave (**chosen**) | A stored record hides the invite at once, and survives splits and restarts. A larger room gets the leave when a local user joins it. |
+| Delete the invite only locally (the first design) | The room listed the user for ever |
+| Fetch the room, then write a leave (the second) | It leaks the history. Spam could fill a disk, so the fetch stopped at 5,000 events |
+| The inviter's server kicks the user (then used beyond that limit) | It needs the kick level, and cancels a concurrent invite or join, so the next join waited up to 7 days. It remains only towards earlier releases, without the wait |
+| Sign a real leave that cites only the invite | Not built. Every release would show it. But a server without the room does not know its own chain, so a second decline forks it, and taking `previous` from a member would sign whatever chain that member forged. The event's return at a later join looks like a data loss, and it competes with a concurrent invite |
+| A native event of the newest room version | Not built: the two older versions would need a second form |
+| A signature on the invite's ID, in an erasure event (**chosen**) | No state changes, so no verdict does and nothing concurrent is canceled. The view must map the invite to the leave, earlier releases go on showing the invite, and there is no reason text |
 
-The limit is checked every 50 ms, so a fast link overshoots it by the packs of that interval.
+Attempts to break it changed three things. A member could replay a decline after a new invite or a join, so the state before the event must have that invite. A join that waited for a link
+still fetched the room after its user had declined, so a decline cancels it. And an upgraded member indexes stored declines in the background, where a test with real servers found a client's earlier request cached for good.
 
-The promise audit found three related faults, fixed together: an accepted invite stayed in the inbox and used up the inviting server's 1 MiB; an
-invite whose receipt was lost was never withdrawn; nor was one that an undelivered second invite had replaced. One remains: if the inviting
-server has left the room, nobody withdraws its invite. Accepting it gets 403, and declining removes it.
+Bundles carried the room for every invitee. Sending it only after an acceptance has returned costs a round trip of a stick, which takes days. The invite entitles a hostile server to the history anyway, so the aim is
+what an honest one stores. It now keeps the packs encrypted and outside its rooms until the user accepts. They are rows of the database, so a backup has their ciphertext.
+
+## Which report decides
+
+| Option | Counterexample |
+|---|---|
+| The inviter's server | It leaves or dies, and a moderator then bans the invitee |
+| Any end (the earlier rule) | A merge cancels the kick. The inviter had to write a new invite, and could not after leaving |
+| The last to arrive | A late bundle, or the daily answer of a departed inviter, revives a withdrawn invite |
+| Chain heads | About 70 bytes for each member in each report, they name the members, and they do not order a split |
+| The number of state events (**chosen**) | It grows with the set of events, so after a heal the members outrank every stale copy. In a split either side may win, so the overridden source is asked again |
+
+The counterexamples of the first, third and fourth rule come from reasoning; those rules were not built.
+
+A pure pull, in which a notice makes the recipient ask for its list, takes three trips for each invite and repeats the list each time. Earlier releases need a push in any case. So the notice of a change is the report itself,
+and the pull only reconciles, at about 15 bytes for each held report. A connection between servers without invites costs nothing, and otherwise 16 bytes of digests each way.
+
+A report from a member other than the inviter's server would let any server invent a sender. Members rarely hold the signature on the invite itself, so such a report only confirms or ends an invite.
+
+## Measured
+
+- `InvitePropertyTest` with declines, restores, wipes and a departing inviter: 1,000 of 1,000 seeds. The general random runs, which now check each outsider's invites: 1,000 of 1,000.
+- Real servers on one loaded machine, one run: an invite is listed after 10 to 90 ms, and its decline shows after 10 to 30 ms. Beside 3,000 undelivered invites in the room these were 10 and 20 ms, and `/status` took 8 to 20 ms.
+- The estimate was 600 lines added for 996 deleted. The new package is larger than what it replaces: the earlier messages, their stored rows and the queue on disk were not in that estimate.
+
+## What remains
+
+- **An outsider can invite under a foreign room ID.** Only the history tells a true invite from a false one, and in a cut the two give identical input. The create event's encoding is no proof, because its few unknown fields can be guessed.
+  The outsider can no longer replace or end the true invite.
+- **A server of data format 5 cannot decline an invite to a room of a later version.** Its released code drops the decline at a refusal, and refuses the room's root if it is served. Its request is the same as for a join, so no other server can tell.
+  After its upgrade it pulls the invite again.
+- **A failed join keeps what it fetched.** A join must cite the history in every room version, so the fetch precedes the outcome.
+- **A dropped join stays unproven** if an earlier release omitted the signature on the join rule and the origin's key is lost (`WipedRemoverTest`). The remaining signatures cover that event only together with later ones, which the dropped server may not read,
+  and the members' word would let a hostile one remove a server. If the origin returns with a new key, that key could sign the event, but only by a change of the signature rule, which was not made.

@@ -1,10 +1,10 @@
 package org.dunmore.weft.core.view;
 
-import org.dunmore.weft.core.event.Decline;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
@@ -101,10 +101,10 @@ public final class RoomView {
         StoredEvent event = room.getEvent(position);
         if (!event.isAccepted() || event.isMerge()) {
             EventBody leave = findDecline(event);
- if (leave == null && event.isMerge() && Decline.parseBody(event.getBody()) != null) {
- // After an upgrade, a stored decline is indexed without an append, so this result must not be cached.
- dependencies.ruleVersion = -1;
- }
+            if (leave == null && event.isMerge() && Decline.parseBody(event.getBody()) != null) {
+                // After an upgrade, a stored decline is indexed without an append, so this result must not be cached.
+                dependencies.ruleVersion = -1;
+            }
             return leave == null ? null : new ShownEvent(event, leave, null, false);
         }
         EventBody body = event.getBody();

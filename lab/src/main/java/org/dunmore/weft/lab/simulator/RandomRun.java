@@ -91,7 +91,7 @@ final class RandomRun {
         workload.sendFromAllMembers();
         awaitConvergence(workload);
         new InviteRule(simulation, convergenceRule).awaitInvites(workload.getUsers());
- resourceChecker.checkBytes(faults.getFaultCount());
+        resourceChecker.checkBytes(faults.getFaultCount());
         return new Summary(
                 simulation.queue.getStepCount(),
                 simulation.checker.getEventCount(),

@@ -171,10 +171,10 @@ final class RandomWorkload {
     }
 
     List<SimulatedUser> getUsers() {
- return users;
- }
+        return users;
+    }
 
- /** Sends one message from each user who is joined on a running server, in each room. */
+    /** Sends one message from each user who is joined on a running server, in each room. */
     void sendFromAllMembers() {
         for (RoomId roomId : roomIds) {
             for (SimulatedUser user : users) {
@@ -295,11 +295,11 @@ final class RandomWorkload {
     }
 
     private static CompletableFuture<?> declineInvite(SimulatedUser user, RoomId roomId) {
- user.declineInvite(roomId);
- return CompletableFuture.completedFuture(null);
- }
+        user.declineInvite(roomId);
+        return CompletableFuture.completedFuture(null);
+    }
 
- private CompletableFuture<?> changePower(SimulatedUser user, RoomId roomId, SimulatedUser target) {
+    private CompletableFuture<?> changePower(SimulatedUser user, RoomId roomId, SimulatedUser target) {
         Room room = user.server().findRoom(roomId);
         StateEvent current = room == null ? null : room.getCurrentState().get(EventTypes.POWER_LEVELS, "");
         if (room == null || current == null) {

@@ -68,10 +68,11 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
     }
 
     boolean hasRemoteInvite(RoomId roomId) {
- return server.getNode().getInvites(id).stream().anyMatch(invite -> invite.roomId().equals(roomId));
- }
+        return server.getNode().getInvites(id).stream()
+                .anyMatch(invite -> invite.roomId().equals(roomId));
+    }
 
- /** Declines the invite that another server has reported, if there is one. */
+    /** Declines the invite that another server has reported, if there is one. */
     public void declineInvite(RoomId roomId) {
         server.getProcess().runTask(() -> server.getNode().declineInvite(id, roomId));
     }

@@ -1,7 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.core.view.ViewDependencies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ViewDependencies;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -113,15 +113,16 @@ class LegacyInviteTest {
             keys.forEach(store::delete);
         });
         RoomView view = fixture.getServer(0).getProcess().getView(fixture.getRoom(0));
- ViewDependencies dependencies = view.createDependencies();
- assertThat(view.showEvent(fixture.getRoom(0).getLength() - 1, dependencies)).isNull();
- simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        ViewDependencies dependencies = view.createDependencies();
+        assertThat(view.showEvent(fixture.getRoom(0).getLength() - 1, dependencies))
+                .isNull();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
 
- assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
- assertThat(view.isUnchanged(dependencies)).isFalse();
- }
+        assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
+        assertThat(view.isUnchanged(dependencies)).isFalse();
+    }
 
- private void changeStore(int index, Consumer<KeyValueStore> change) {
+    private void changeStore(int index, Consumer<KeyValueStore> change) {
         ServerProcess process = fixture.getServer(index).getProcess();
         process.runTask(() -> {
             change.accept(process.disk);
