@@ -91,6 +91,10 @@ final class AuthGraph {
         return index == NONE ? null : getEvent(index);
     }
 
+    byte getCategoryMask(int index) {
+        return records.getCategoryMask(index);
+    }
+
     EventId getId(int index) {
         return records.getId(index);
     }

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
@@ -53,6 +54,9 @@ final class EventRecords {
     /** By key index: 1 plus the index of the last event with that key. */
     private final PagedIntArray lastEvents;
 
+    /** By event index, the mask of its {@link StateCategory}. In the heap, so that a selection reads no page. */
+    private byte[] categoryMasks = new byte[0];
+
     private final SizedCache<StateEvent> cache;
     private final int roomNumber;
     private final StateKeyTable keys;
@@ -97,6 +101,10 @@ final class EventRecords {
 
     void setField(int index, int field, int value) {
         fields.setInt(getOffset(index) + field, value);
+    }
+
+    byte getCategoryMask(int index) {
+        return categoryMasks[index];
     }
 
     long getStoredTimestamp(int index) {
@@ -171,6 +179,8 @@ final class EventRecords {
         setField(index, LINEAGE_LENGTH, getLineageLength(replaced) + 1);
         setField(index, LINEAGE_JUMP, computeLineageJump(replaced));
         setField(index, POSITION, position);
+        categoryMasks = ByteArrays.grow(categoryMasks, size);
+        categoryMasks[index] = StateCategory.fromChange(change).getMask();
         setField(index, SENDER_INDEX, change.sender().index());
         setField(index, TARGET_INDEX, change.target().index());
         setField(index, ORDINALS, change.encodeOrdinals());
@@ -201,6 +211,7 @@ final class EventRecords {
                 .subList(uncommittedEvents.size() - (size - newSize), uncommittedEvents.size())
                 .clear();
         size = newSize;
+
         fields.truncate(getOffset(size));
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.AuthRules;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -157,6 +158,29 @@ public final class RoomState {
         indexes.removeIf((int index) -> !filter.test(requireNonNull(findEvent(index))));
         indexes.trim();
         return new StateEventList(graph, indexes);
+    }
+
+    /** Returns the events of {@code categories}, in the order of the log. The list decodes an event only when it is read. */
+    public List<StateEvent> selectEvents(StateCategory... categories) {
+        if (graph == null) {
+            return List.of();
+        }
+        int mask = Stream.of(categories).mapToInt(StateCategory::getMask).reduce(0, (left, right) -> left | right);
+        IntArrayList indexes = eventIndexes.toList();
+        indexes.removeIf((int index) -> (graph.getCategoryMask(index) & mask) == 0);
+        return new StateEventList(graph, indexes);
+    }
+
+    /** Like {@link #forEachDifference}, for the seals only. */
+    public void forEachSealDifference(
+            RoomState older, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> oldAndNew) {
+        eventsByKey.visitDifferences(older.eventsByKey, (_, oldIndex, newIndex) -> {
+            int index = newIndex == PersistentIntArray.ABSENT ? oldIndex : newIndex;
+            if (requireNonNull(graph == null ? older.graph : graph).getCategoryMask(index)
+                    == StateCategory.SEAL.getMask()) {
+                oldAndNew.accept(older.findEvent(oldIndex), findEvent(newIndex));
+            }
+        });
     }
 
     /** Visits the old and the new event of each key that differs from {@code older}, a state of the same graph. */

@@ -33,6 +33,7 @@ public final class MembershipIndex {
     private final Int2IntMap indexedFrontiers = new Int2IntOpenHashMap();
     private final Set<Room> largeRooms = new LinkedHashSet<>();
     private final Set<Room> changedRooms = new LinkedHashSet<>();
+    private boolean hasIndexed;
 
     /** {@code changeListener} receives each local user whose member event {@link #updateIndex} finds changed. */
     public MembershipIndex(RoomRegistry rooms, Consumer<String> changeListener) {
@@ -68,19 +69,22 @@ public final class MembershipIndex {
             if (state.size() > MAX_INDEXED_STATE_SIZE) {
                 largeRooms.add(room);
             }
-            state.forEachDifference(
-                    indexedStates.getOrDefault(room.getNumber(), RoomState.EMPTY), (oldEvent, newEvent) -> {
-                        StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
-                        if (changed.getType().equals(EventTypes.MEMBER)
-                                && Identifiers.getServerName(changed.getStateKey())
-                                        .equals(serverName)) {
-                            updateUser(changed.getStateKey(), room, newEvent != null);
-                        }
-                    });
+            // A large room has no entries, and before the first query no user awaits a change.
+            RoomState oldState = !hasIndexed && largeRooms.contains(room)
+                    ? state
+                    : indexedStates.getOrDefault(room.getNumber(), RoomState.EMPTY);
+            state.forEachDifference(oldState, (oldEvent, newEvent) -> {
+                StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
+                if (changed.getType().equals(EventTypes.MEMBER)
+                        && Identifiers.getServerName(changed.getStateKey()).equals(serverName)) {
+                    updateUser(changed.getStateKey(), room, newEvent != null);
+                }
+            });
             indexedStates.put(room.getNumber(), state);
             indexedFrontiers.put(room.getNumber(), room.getCurrentFrontier());
         }
         changedRooms.clear();
+        hasIndexed = true;
     }
 
     private void updateUser(String userId, Room room, boolean hasMemberEvent) {

@@ -257,13 +257,10 @@ public final class RoomView {
         }
         RoomState oldState = state;
         state = room.getCurrentState();
-        state.forEachDifference(oldState, (oldEvent, newEvent) -> {
-            StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
-            if (changed.getType().equals(EventTypes.SEAL)) {
-                seals.setState(state);
-                retractions.replaceSweep(oldEvent, newEvent, oldShownLength);
-                ruleVersion++;
-            }
+        state.forEachSealDifference(oldState, (oldEvent, newEvent) -> {
+            seals.setState(state);
+            retractions.replaceSweep(oldEvent, newEvent, oldShownLength);
+            ruleVersion++;
         });
         retractions.scheduleReview();
         if (frontier == StateGraph.EMPTY_FRONTIER) {

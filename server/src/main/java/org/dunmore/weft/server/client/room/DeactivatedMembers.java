@@ -88,7 +88,7 @@ final class DeactivatedMembers {
                 && accounts.isMembershipEnded(
                         userId, requireNonNull(departure.getReplacedEvent()).getId())
                 && !memberships.isForgotten(userId, room)) {
-            memberships.markForgotten(room, userId);
+            memberships.forgottenRooms.markForgotten(room, userId);
         }
     }
 

@@ -12,16 +12,13 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +28,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Memberships {
     final PendingJoins pendingJoins;
     final InviteeServers inviteeServers;
+    final ForgottenRooms forgottenRooms;
 
     private final ServerContext context;
     private final RoomAccess rooms;
     private final Accounts accounts;
     private final Profiles profiles;
-    private final JsonTable forgottenRooms;
+
     private final DeferredLeaves deferredLeaves;
 
     public Memberships(
@@ -47,7 +45,7 @@ public final class Memberships {
         this.profiles = profiles;
         pendingJoins = new PendingJoins(context);
         inviteeServers = new InviteeServers(context);
-        forgottenRooms = new JsonTable(context.store(), Table.FORGOTTEN_ROOMS);
+        forgottenRooms = new ForgottenRooms(context);
         new LegacyDeclines(context, rooms).addHandler(queries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::canBeMember);
@@ -64,25 +62,9 @@ public final class Memberships {
         return context.gateway().isInviteWithdrawn(userId, room.getId());
     }
 
-    /** Returns whether the user has forgotten the room and has not been invited or joined since. */
+    /** See {@link ForgottenRooms#isForgotten}. */
     public boolean isForgotten(String userId, Room room) {
-        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
-        if (member == null || isPresent(member.getMembership())) {
-            return false;
-        }
-        ObjectNode forgotten = forgottenRooms.find(userId, room.getId().toString());
-        if (forgotten == null) {
-            return false;
-        }
-        int roomLength = forgotten.get("room_length").intValue();
-        for (StateEvent event = member;
-                event != null && event.getPosition() >= roomLength;
-                event = event.getReplacedEvent()) {
-            if (isPresent(event.getMembership())) {
-                return false;
-            }
-        }
-        return true;
+        return forgottenRooms.isForgotten(userId, room);
     }
 
     /** Completes with the room when this server holds its history and may author the user's join. */
@@ -140,17 +122,9 @@ public final class Memberships {
             throw new MatrixException(400, "M_UNKNOWN", "the user must leave the room before forgetting it");
         }
         if (room != null && membership != Membership.NONE) {
-            markForgotten(room, userId);
+            forgottenRooms.markForgotten(room, userId);
             deferredLeaves.addLeave(room, userId, null);
         }
-    }
-
-    /** Hides the memberships that the log has so far from the user. */
-    void markForgotten(Room room, String userId) {
-        forgottenRooms.put(
-                JsonFields.createObject().put("room_length", room.getLength()),
-                userId,
-                room.getId().toString());
     }
 
     void changeMembership(Room room, String sender, String target, Membership membership, @Nullable String reason) {

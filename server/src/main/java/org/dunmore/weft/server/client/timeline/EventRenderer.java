@@ -255,9 +255,10 @@ final class EventRenderer {
         if (stateKey == null) {
             return null;
         }
-        StateEvent current = requireNonNull(room.getStateGraph()
-                .getStateEvent(shown.event().getFrontierAfter(), shown.body().type(), stateKey));
+        int frontier = shown.event().getFrontierAfter();
         // A decline leaves its invite in the state.
-        return shown.event().isState() ? current.getReplacedEvent() : current;
+        return shown.event().isState()
+                ? room.getStateGraph().getEventOfFrontier(frontier).getReplacedEvent()
+                : room.getStateGraph().getStateEvent(frontier, shown.body().type(), stateKey);
     }
 }

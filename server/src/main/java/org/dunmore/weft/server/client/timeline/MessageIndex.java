@@ -103,7 +103,7 @@ final class MessageIndex {
     long getSealHash() {
         if (hashedFrontier != room.getCurrentFrontier()) {
             RoomState state = room.getCurrentState();
-            state.forEachDifference(
+            state.forEachSealDifference(
                     hashedState, (oldEvent, newEvent) -> sealHash ^= hashSeal(oldEvent) ^ hashSeal(newEvent));
             hashedState = state;
             hashedFrontier = room.getCurrentFrontier();
@@ -316,8 +316,6 @@ final class MessageIndex {
     }
 
     private static long hashSeal(@Nullable StateEvent event) {
-        return event != null && event.getType().equals(EventTypes.SEAL)
-                ? event.getId().getLeadingWord()
-                : 0;
+        return event != null ? event.getId().getLeadingWord() : 0;
     }
 }

@@ -3,8 +3,12 @@ package org.dunmore.weft.server.client.timeline;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomView;
 
@@ -46,26 +50,24 @@ final class RoomSummaries {
     }
 
     private static Summary computeSummary(RoomView view) {
-        Room room = view.getRoom();
-        List<StateEvent> members = room.getStateGraph().createEventList();
-        List<StateEvent> formerMembers = room.getStateGraph().createEventList();
-        room.getCurrentState().forEach(event -> {
-            switch (view.findDeclinePosition(event) < 0 ? event.getMembership() : Membership.LEAVE) {
-                case JOIN, INVITE -> members.add(event);
-                case LEAVE, BAN -> formerMembers.add(event);
-                case NONE, KNOCK -> {}
-            }
-        });
-        int joinedCount = (int) members.stream()
-                .filter(event -> event.getMembership() == Membership.JOIN)
-                .count();
-        List<String> firstMembers = (members.size() > 1 ? members : formerMembers)
-                .stream().limit(HERO_COUNT + 1).map(StateEvent::getStateKey).toList();
+        RoomState state = view.getRoom().getCurrentState();
+        int declineCount = view.getDeclineCount();
+        Predicate<StateEvent> isDeclined = event -> declineCount > 0 && view.findDeclinePosition(event) >= 0;
+        List<StateEvent> invites = state.selectEvents(StateCategory.INVITE);
+        int invitedCount = declineCount == 0
+                ? invites.size()
+                : (int) invites.stream().filter(isDeclined.negate()).count();
+        int joinedCount = state.selectEvents(StateCategory.JOIN).size();
+        Stream<StateEvent> heroes = joinedCount + invitedCount > 1
+                ? state.selectEvents(StateCategory.JOIN, StateCategory.INVITE).stream()
+                        .filter(isDeclined.negate())
+                : state.selectEvents(StateCategory.REMOVAL, StateCategory.INVITE).stream()
+                        .filter(isDeclined.or(event -> event.getMembership() != Membership.INVITE));
         return new Summary(
-                room.getCurrentFrontier(),
-                view.getDeclineCount(),
+                view.getRoom().getCurrentFrontier(),
+                declineCount,
                 joinedCount,
-                members.size() - joinedCount,
-                firstMembers);
+                invitedCount,
+                heroes.limit(HERO_COUNT + 1).map(StateEvent::getStateKey).toList());
     }
 }

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,14 +16,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.levels.MergedLevels;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state section of one room in a sync response.
@@ -34,6 +38,9 @@ import org.dunmore.weft.server.client.levels.MergedLevels;
 final class StateUpdate {
     /** More state than this follows in the next responses. */
     private static final int MAX_BYTES = 1 << 20;
+
+    /** A rendered event exceeds its content by more than this. */
+    private static final int MIN_EVENT_BYTES = 150;
 
     private static final int MIN_LONG_BACKLOG = 1024;
 
@@ -64,6 +71,7 @@ final class StateUpdate {
     private int correctionPosition = RoomCursor.NONE;
     private int resumePosition = RoomCursor.NONE;
     private boolean hasAllMembers;
+    private @Nullable List<StateEvent> essentialEvents;
 
     StateUpdate(RoomReader reader, SyncOptions options, boolean holdsUnknownState) {
         this.holdsUnknownState = holdsUnknownState;
@@ -93,16 +101,57 @@ final class StateUpdate {
             return;
         }
         addMissingState(cursor.state(), cursor.position(), false);
-        addRange(cursor.position(), endPosition);
+        addRange(cursor.position(), endPosition, StateCategory.values());
+        if (reader.view().getDeclineCount() > 0) {
+            for (StateEvent invite : target.selectEvents(StateCategory.INVITE)) {
+                int position = reader.getShownPosition(invite);
+                if (position >= cursor.position() && position < endPosition) {
+                    addEvent(invite);
+                }
+            }
+        }
     }
 
-    private void addRange(int startPosition, int endPosition) {
-        target.forEach(event -> {
-            int position = reader.getShownPosition(event);
-            if (position >= startPosition && position < endPosition) {
-                addEvent(event);
+    /** Adds the events of {@code categories} in a range of the log. Beyond one response's size, it adds only essential ones. */
+    private void addRange(int startPosition, int endPosition, StateCategory... categories) {
+        List<StateEvent> events = target.selectEvents(categories);
+        int byteCount = 0;
+        for (int index = findFirstIndex(events, startPosition);
+                index < events.size() && events.get(index).getPosition() < endPosition;
+                index++) {
+            StateEvent event = events.get(index);
+            if (byteCount >= MAX_BYTES) {
+                lowerResumePosition(event.getPosition());
+                listEssentialEvents().stream()
+                        .filter(essential -> essential.getPosition() >= startPosition)
+                        .forEach(essential -> addEventBelow(essential, endPosition));
+                return;
             }
-        });
+            addEventBelow(event, endPosition);
+            byteCount += MIN_EVENT_BYTES
+                    + room.getEvent(event.getPosition()).getPackedBody().textLength();
+        }
+    }
+
+    /** Returns the index of the first of {@code events} at or after {@code position}. */
+    private static int findFirstIndex(List<StateEvent> events, int position) {
+        int lowIndex = 0;
+        int highIndex = events.size();
+        while (lowIndex < highIndex) {
+            int middleIndex = (lowIndex + highIndex) >>> 1;
+            if (events.get(middleIndex).getPosition() < position) {
+                lowIndex = middleIndex + 1;
+            } else {
+                highIndex = middleIndex;
+            }
+        }
+        return lowIndex;
+    }
+
+    private void addEventBelow(StateEvent event, int endPosition) {
+        if (reader.getShownPosition(event) < endPosition) {
+            addEvent(event);
+        }
     }
 
     private void addMissingState(RoomCursor.StateCursor cursor, int endPosition, boolean addsAllMembers) {
@@ -112,21 +161,24 @@ final class StateUpdate {
         if (hasNoCursor && holdsUnknownState) {
             addDroppedKeys(0, endPosition);
         }
-        if (cursor.frontier() != reader.access().getStateFrontier()) {
-            boolean skipsMembers = options.state().lazyLoadMembers() && hasNoCursor && !holdsUnknownState;
+        if (hasNoCursor && options.state().lazyLoadMembers() && !holdsUnknownState) {
+            addRange(0, endPosition, StateCategory.SEAL, StateCategory.OTHER);
+            listEssentialEvents().forEach(event -> addEventBelow(event, endPosition));
+        } else if (hasNoCursor) {
+            addRange(0, endPosition, StateCategory.values());
+        } else if (cursor.frontier() != reader.access().getStateFrontier()) {
             target.forEachDifference(room.getState(cursor.frontier()), (oldEvent, newEvent) -> {
                 StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
                 if (newEvent == null) {
                     removedPositionsByKey.put(List.of(changed.getType(), changed.getStateKey()), changed.getPosition());
-                } else if (reader.getShownPosition(changed) < endPosition
-                        && (!skipsMembers || !changed.getType().equals(EventTypes.MEMBER) || isEssential(changed))) {
-                    addEvent(changed);
+                } else {
+                    addEventBelow(changed, endPosition);
                 }
             });
         }
         addMergedLevels(cursor, endPosition);
         if (startPosition != RoomCursor.NONE) {
-            addRange(startPosition, endPosition);
+            addRange(startPosition, endPosition, StateCategory.values());
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
             ChunkCache chunkCache = reader.services().chunkCache();
@@ -212,7 +264,7 @@ final class StateUpdate {
                 } else if (isMerged(winner)) {
                     correctionPosition = correctionPosition == RoomCursor.NONE ? position : correctionPosition;
                 } else {
-                    repeatIfHeld(position);
+                    repeatIfHeld(winner.getPosition());
                 }
             } else if (correctionPosition == RoomCursor.NONE && holdsUnknownState) {
                 correctionPosition = position;
@@ -254,10 +306,10 @@ final class StateUpdate {
     void rewindWindow(List<RenderedEvent> window) {
         IntSet shownPositions = collectStatePositions(options.useStateAfter() ? List.of() : window);
         for (int position : shownPositions) {
-            repeatIfHeld(position);
             StateEvent event = eventIndexesByPosition.containsKey(position)
                     ? room.getStateGraph().getEvent(eventIndexesByPosition.remove(position))
                     : null;
+            repeatIfHeld(event == null ? position : event.getPosition());
             while (event != null && shownPositions.contains(event.getPosition())) {
                 event = event.getReplacedEvent();
             }
@@ -275,8 +327,12 @@ final class StateUpdate {
     void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
         for (String userId : hasAllMembers ? List.<String>of() : userIds.get()) {
             StateEvent member = target.get(EventTypes.MEMBER, userId);
-            if (member != null && reader.getShownPosition(member) < endPosition) {
-                addEvent(member);
+            // If the current event is yet to follow, the one that it replaced has the sender's name until then.
+            StateEvent earlier = member == null || eventIndexesByPosition.containsKey(reader.getShownPosition(member))
+                    ? null
+                    : member.skipInLineage(event -> event.getPosition() >= endPosition);
+            if (earlier != null && (earlier.equals(member) || earlier.getMembership() == Membership.JOIN)) {
+                addEventBelow(earlier, endPosition);
             }
         }
     }
@@ -285,7 +341,10 @@ final class StateUpdate {
     RoomCursor.StateCursor renderEvents() {
         int byteCount = 0;
         int[] positions = eventIndexesByPosition.keySet().toIntArray();
-        Arrays.sort(positions);
+        // A decline is in the order of its invite, so that the next response can resume at that position.
+        IntArrays.unstableSort(
+                positions,
+                (left, right) -> Integer.compare(eventIndexesByPosition.get(left), eventIndexesByPosition.get(right)));
         for (int position : positions) {
             StateEvent event = room.getStateGraph().getEvent(eventIndexesByPosition.get(position));
             if (byteCount < MAX_BYTES || isEssential(event)) {
@@ -295,7 +354,7 @@ final class StateUpdate {
                 byteCount += rendered.json().length;
                 addRenderedEvent(rendered);
             } else {
-                lowerResumePosition(position);
+                lowerResumePosition(event.getPosition());
             }
         }
         removedPositionsByKey.forEach((key, position) -> {
@@ -342,12 +401,22 @@ final class StateUpdate {
         }
     }
 
+    private List<StateEvent> listEssentialEvents() {
+        Stream<@Nullable StateEvent> description = DESCRIPTION_TYPES.stream().map(type -> target.get(type, ""));
+        return Stream.concat(
+                        description,
+                        Stream.of(
+                                target.get(EventTypes.POWER_LEVELS, ""),
+                                target.get(EventTypes.MEMBER, reader.viewer().userId())))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     private boolean isEssential(StateEvent event) {
-        return event.getType().equals(EventTypes.MEMBER)
-                ? event.getStateKey().equals(reader.viewer().userId())
-                : event.getStateKey().isEmpty()
-                        && (event.getType().equals(EventTypes.POWER_LEVELS)
-                                || DESCRIPTION_TYPES.contains(event.getType()));
+        if (essentialEvents == null) {
+            essentialEvents = listEssentialEvents();
+        }
+        return essentialEvents.contains(event);
     }
 
     static IntSet collectStatePositions(List<RenderedEvent> events) {

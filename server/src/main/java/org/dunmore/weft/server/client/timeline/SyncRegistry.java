@@ -20,6 +20,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.core.view.ViewRegistry;
@@ -56,6 +57,9 @@ final class SyncRegistry {
         this.workQueue = workQueue;
         changeLog = new ChangeLog(context.store(), context.rooms());
         userRooms = new UserRooms(context.store());
+        context.gateway()
+                .getReplicatedStore()
+                .addListener(Table.USER_ROOMS, key -> handleMembershipChange(userRooms.handleReturnedRow(key)));
         MessageIndex.recordUpgradeLengths(context.store(), context.rooms());
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
         context.rooms().addAppendListener(this::handleAppend);

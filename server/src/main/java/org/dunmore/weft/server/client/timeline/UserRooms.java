@@ -40,6 +40,13 @@ final class UserRooms {
         }
     }
 
+    /** Takes note of the row {@code key}, which the server log has returned, and returns its user ID. */
+    String handleReturnedRow(byte[] key) {
+        String userId = new ByteReader(key, 1, key.length).readString(key.length, "user ID");
+        indexedCountsByUser.remove(userId);
+        return userId;
+    }
+
     /** Returns up to {@code maxCount} rooms. A room keeps its index on this disk, and a new or returned one is last. */
     List<RoomId> listRoomIds(String userId, int startIndex, int maxCount) {
         int roomCount = indexedCountsByUser.computeIfAbsent(userId, this::indexRooms);

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.FinishedRecovery;
 import org.jspecify.annotations.Nullable;
@@ -195,11 +196,14 @@ class EndedMembershipTest extends TwoServerRoom {
                 .toList();
         String token = readAllResponses("", new ArrayList<>());
 
-        west.restoreBackup(new MemoryStore());
+        ReplicatedStore replica = west.replicatedStore;
+        west.restartServer(new MemoryStore());
         west.pullFrom(east, room);
         creator.setMembership(creator.createRoom(), alice, "ban");
 
         List<String> leftRoomIds = new ArrayList<>();
+        token = readAllResponses(token, leftRoomIds);
+        west.mergeServerLog(replica);
         token = readAllResponses(token, leftRoomIds);
         west.restartServer(west.copyStore());
         readAllResponses(token, leftRoomIds);

@@ -16,7 +16,6 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Large events must not make one task of the event loop, or one response, grow with their number. */
@@ -145,7 +144,6 @@ class LargeEventTest {
 
     /** Either state exceeds what one response holds, so both first responses have the same size. */
     @Test
-    @ExpectedToFail("the first response visits every state key")
     void workOfAnInitialSyncDoesNotGrowWithTheState() {
         long startTransferCount = countSyncPageTransfers(0, 1500);
 

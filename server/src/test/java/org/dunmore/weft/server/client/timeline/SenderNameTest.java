@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A client that loads members lazily gets the name that each sender had at the time of an event. */
@@ -36,6 +38,24 @@ class SenderNameTest extends TwoServerRoom {
             from = page.path("end").stringValue(null);
         }
         assertThat(texts).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"leave", "ban", "rename"})
+    void syncHasTheJoinOfASenderWhoseMemberEventChangesLater(String change) {
+        setName("Night Nurse");
+        IntStream.range(0, 20).forEach(index -> west.getUser("user" + index).joinRoom(room));
+        SyncClient client =
+                new SyncClient(alice, room, TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}"));
+        bob.sendText(room, "text");
+        changeMember(change);
+
+        client.syncOnce();
+
+        assertThat(listNames(client.lastRoom.at("/state/events"))).containsExactly("Night Nurse");
+        client.catchUp();
+        assertThat(client.stateByKey.get("m.room.member/" + bob.id()).get("content"))
+                .isEqualTo(alice.get(room, "/state/m.room.member/" + bob.id()).assertOk());
     }
 
     private void setName(String name) {

@@ -21,9 +21,10 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
-import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
@@ -54,6 +55,7 @@ final class TestServer implements TimeSource, CommitGate {
     Runnable beforeNextTasks = () -> {};
     RecoveryGate recovery = new FinishedRecovery();
     KeyValueStore store;
+    ReplicatedStore replicatedStore;
     RoomRegistry rooms;
     TimelineApi api;
     Router router;
@@ -89,9 +91,11 @@ final class TestServer implements TimeSource, CommitGate {
 
     void start(KeyValueStore newStore, EventLoop eventLoop) {
         store = newStore;
+        replicatedStore = new ReplicatedStore(store, identity, false);
         rooms = new RoomRegistry(store, identity, () -> wallMillis++);
         api = new TimelineApi(
-                new ServerContext(null, name, eventLoop, new PollInterval(), store, rooms, createGateway(), this, this),
+                new ServerContext(
+                        null, name, eventLoop, new PollInterval(), replicatedStore, rooms, createGateway(), this, this),
                 userData);
         router = new Router();
         api.addRoutes(router);
@@ -99,8 +103,18 @@ final class TestServer implements TimeSource, CommitGate {
 
     /** Starts on {@code backup}, with the users' lists of rooms that the replaced data or a replica returns. */
     void restoreBackup(MemoryStore backup) {
-        store.copyPrefix(Table.USER_ROOMS.createKey(), backup);
+        ReplicatedStore replaced = replicatedStore;
         restartServer(backup);
+        mergeServerLog(replaced);
+    }
+
+    /** Merges the server log of {@code source} into the running server. */
+    void mergeServerLog(ReplicatedStore source) {
+        for (RecordId id : source.listDigests(RecordId.HEADER, RecordId.END, Integer.MAX_VALUE)
+                .tailMap(RecordId.HEADER, false)
+                .keySet()) {
+            replicatedStore.mergeRecord(source.getCipher().openRecord(id, source.sealRecord(id)));
+        }
     }
 
     MemoryStore copyStore() {
@@ -216,6 +230,7 @@ final class TestServer implements TimeSource, CommitGate {
                     case "addInviteListener" -> inviteListeners.add((Consumer<String>) arguments[0]);
                     case "getCatchUpState" -> catchUpState;
                     case "getInvites" -> remoteInvites;
+                    case "getReplicatedStore" -> replicatedStore;
                     case "getRecovery" -> recovery;
                     case "getRoomStatus" -> new RoomGateway.RoomStatus(List.of(), Map.of(), pendingEventCount);
                     case "hasPendingEvents" -> pendingEventCount > 0;
