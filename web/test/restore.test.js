@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { waitUntil } from "./fixture.js";
@@ -23,6 +24,7 @@ test("after a restore, an open page counts holders again and names the room that
 
   cluster.runCommand("cut", "0", "1");
   cluster.runCommand("kill", "0");
+  rmSync(cluster.servers[0].data_directory, { recursive: true });
   cluster.runOperatorCommand(0, "restore", backupPath);
   cluster.runCommand("start", "0");
   await findMessage(page, "before the split").waitFor({ state: "detached" });

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { clickButton, openStatusPage, saveScreenshot, WEFT_COMMAND, waitUntil } from "./fixture.js";
@@ -80,6 +80,7 @@ test("after a restore an open page shows the recovery, and no longer shows a los
   await findMessage(page, "destroyed").getByText("Saved; held by 1 of 2 servers").waitFor();
 
   cluster.runCommand("kill", "0");
+  rmSync(server.data_directory, { recursive: true });
   runDataCommand("restore");
   cluster.runCommand("start", "0");
   await page.getByText("This server lost recent data").waitFor();

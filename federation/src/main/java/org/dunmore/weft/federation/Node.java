@@ -157,9 +157,9 @@ public final class Node implements Protocol, RoomGateway {
         roomComparison = new RoomComparison(context, peers, replicator);
         bundles = new Bundles(
                 context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
-        SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable);
         logHost = new LogHost(context, peers::isStorageAvailable);
         serverLog = new ServerLog(context, peers, replicator, recovery);
+        SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog::areRoomsReady);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);

@@ -197,7 +197,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 setup.time(),
                 committer);
         ClientApi clientApi = new ClientApi(context);
-        mediaApi = new MediaApi(context, node, clientApi::getView, newDriver);
+        mediaApi = new MediaApi(context, node, clientApi::getView, newDriver, database::reportDamage);
         mediaApi.addRoutes(clientApi.getSessionRouter());
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(

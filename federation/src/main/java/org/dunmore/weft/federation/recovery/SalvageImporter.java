@@ -32,6 +32,10 @@ public final class SalvageImporter {
     private final Replicator replicator;
     private final RoomRecovery recovery;
     private final BooleanSupplier storageAvailable;
+
+    /** Whether the server log has returned what it can of the rooms without another server. */
+    private final BooleanSupplier archiveReturned;
+
     private final Alarm alarm;
     private final SequencedSet<RoomId> unvisitedRoomIds;
     private final Map<RoomId, Progress> waitingRooms = new LinkedHashMap<>();
@@ -40,19 +44,29 @@ public final class SalvageImporter {
     private long passStartMillis;
 
     private SalvageImporter(
-            NodeContext context, Replicator replicator, RoomRecovery recovery, BooleanSupplier storageAvailable) {
+            NodeContext context,
+            Replicator replicator,
+            RoomRecovery recovery,
+            BooleanSupplier storageAvailable,
+            BooleanSupplier archiveReturned) {
         this.context = context;
         this.replicator = replicator;
         this.recovery = recovery;
         this.storageAvailable = storageAvailable;
+        this.archiveReturned = archiveReturned;
         unvisitedRoomIds = new LinkedHashSet<>(SalvagedEvents.listRoomIds(context.store()));
         alarm = new Alarm(context.scheduler(), this::runSlices);
     }
 
     /** Does nothing unless the store has salvaged events. */
     public static void startImport(
-            NodeContext context, Replicator replicator, RoomRecovery recovery, BooleanSupplier storageAvailable) {
-        SalvageImporter importer = new SalvageImporter(context, replicator, recovery, storageAvailable);
+            NodeContext context,
+            Replicator replicator,
+            RoomRecovery recovery,
+            BooleanSupplier storageAvailable,
+            BooleanSupplier archiveReturned) {
+        SalvageImporter importer =
+                new SalvageImporter(context, replicator, recovery, storageAvailable, archiveReturned);
         if (!importer.unvisitedRoomIds.isEmpty()) {
             recovery.setSalvageImporter(importer);
             importer.alarm.wakeNow();
@@ -105,7 +119,7 @@ public final class SalvageImporter {
             if (room.getLength() > progress.roomLength) {
                 return createPass(room.getId(), null);
             }
-            if (recovery.hasComparedHolders(room, progress.pass.namedServers)) {
+            if (archiveReturned.getAsBoolean() && recovery.hasComparedHolders(room, progress.pass.namedServers)) {
                 return createPass(room.getId(), new EventReissuer(context, room));
             }
         }

@@ -39,6 +39,7 @@ final class SalvagePass {
     private final @Nullable EventReissuer reissuer;
     private byte @Nullable [] key;
     private @Nullable OfflinePackImport runningImport;
+    private boolean hasReissued;
 
     /** With a {@code reissuer}, no event remains. */
     SalvagePass(NodeContext context, Replicator replicator, RoomId roomId, @Nullable EventReissuer reissuer) {
@@ -63,7 +64,7 @@ final class SalvagePass {
         key = SalvagedEvents.findNextKey(context.store(), roomId, key);
         if (key != null) {
             processChunk(key, true);
-        } else if (reissuer != null) {
+        } else if (reissuer != null && hasReissued) {
             reissuer.reportLoss();
         }
         return key != null;
@@ -81,6 +82,7 @@ final class SalvagePass {
                     context.getServerName(),
                     PackCodec.encode(chunk.createPack(context.identity())));
         } else if (reissuer != null) {
+            hasReissued |= !chunk.absentEvents().isEmpty();
             chunk.absentEvents().forEach(reissuer::reissueEvent);
             context.store().delete(chunkKey);
         } else {

@@ -6,6 +6,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.client.ClientApi;
 import org.dunmore.weft.server.http.HttpServer;
+import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TransportCounters;
@@ -20,4 +21,8 @@ public record AdminContext(
         TransportCounters transport,
         ClientApi clientApi,
         HttpServer clientServer,
-        Eraser eraser) {}
+        Eraser eraser) {
+    long measureMediaFreeBytes() {
+        return new MediaDirectory(server.config().dataDirectory()).getFreeBytes();
+    }
+}

@@ -89,6 +89,7 @@ final class Metrics {
                 "unmirrored_bytes",
                 "Database bytes without a second copy on the disk",
                 context.database().countUnmirroredBytes());
+        addGauge("media_free_bytes", "Free space for uploads and cached files", context.measureMediaFreeBytes());
         addDamageCounts(context.server().store());
         addCounter("commits", "Batches written to the database", committer.getCommitCount());
         addCounter("commit_seconds", "Time spent writing and syncing batches", committer.getCommitNanos() / 1e9);

@@ -35,6 +35,7 @@ public record ServerStatus(
         @Nullable Long clockOffsetMs,
         boolean storageAvailable,
         long diskFreeBytes,
+        @Nullable Long mediaFreeBytes,
         @Nullable DamageRow damage,
         String wireFormat,
         Map<String, String> otherWireFormats,
@@ -71,6 +72,7 @@ public record ServerStatus(
                 clock.estimateOffsetMillis(),
                 context.committer().isStorageAvailable(),
                 context.database().getFreeBytes(),
+                context.measureMediaFreeBytes(),
                 new DamageRow(
                         context.database().countUnmirroredBytes(),
                         DamageReport.listReports(context.server().store())),

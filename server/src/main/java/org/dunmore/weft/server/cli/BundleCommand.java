@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.config.PartialOutput;
 import org.dunmore.weft.server.config.PemFiles;
 import org.dunmore.weft.server.http.HttpLimits;
 import org.jspecify.annotations.Nullable;
@@ -69,16 +69,14 @@ final class BundleCommand {
         JsonClient client = JsonClient.forAdminApi(config.loadConfig());
         String path = "/bundle_exports/"
                 + client.post("/bundle_exports", request).path("id").asString();
-        Path partialFile = Path.of(file + ".partial");
-        try (InputStream content = client.openStream(path)) {
-            long byteCount = Files.copy(content, partialFile, StandardCopyOption.REPLACE_EXISTING);
+        try (InputStream content = client.openStream(path);
+                PartialOutput output = new PartialOutput(file)) {
+            long byteCount = DurableFiles.copyStream(content, "the server's bundle", output.getFile());
             JsonNode summary = client.post(path + "/finish", Map.of());
             if (!summary.path("complete").asBoolean()) {
                 throw new ConfigException("the server ended the bundle early; its log has the cause");
             }
-            DurableFiles.syncPath(partialFile);
-            Files.move(partialFile, file);
-            DurableFiles.syncPath(directory);
+            output.publishFile();
             printLine(
                     "Wrote %s for %s: %s events of %s rooms, %s invites, %s bytes",
                     file,
@@ -87,8 +85,6 @@ final class BundleCommand {
                     summary.path("room_count"),
                     summary.path("invite_count"),
                     byteCount);
-        } finally {
-            Files.deleteIfExists(partialFile);
         }
     }
 

@@ -5,16 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.TrustRoot;
-import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.ConfigException;
-import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.config.PartialOutput;
 import org.dunmore.weft.server.config.PemFiles;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.config.TextFiles;
@@ -50,22 +47,22 @@ abstract class DataCommand implements Callable<Integer> {
     /** Returns the message for the operator. */
     abstract String executeCommand(ServerConfig config) throws IOException;
 
-    private static String verifyDirectory(Path directory, ServerConfig config) throws IOException {
+    static String verifyDirectory(Path directory, MediaDirectory media, ServerConfig config) throws IOException {
         TrustRoot trustRoot = PemFiles.readTrustRoot(config);
         String content = DataVerifier.verifyDirectory(directory, PemFiles.readIdentity(config, trustRoot), trustRoot);
-        int uploadCount = new MediaDirectory(directory).verifyUploads();
+        int uploadCount = media.verifyUploads();
         return uploadCount == 0 ? content : content + " (uploaded files: " + uploadCount + ")";
     }
 
     /** Returns the uploads which the database in {@code directory} lists but has no file for. */
-    private static List<MediaId> listMissingUploads(Path directory, ServerConfig config) {
+    static List<MediaId> listMissingUploads(Path directory, ServerConfig config) {
         try (Database database = Database.openForSalvage(directory)) {
             return new MediaDirectory(directory).listMissingUploads(new OverlayStore(database), config.media());
         }
     }
 
     /** Returns a line that names the uploads {@code ids}, or "". */
-    private static String describeMissingUploads(List<MediaId> ids) {
+    static String describeMissingUploads(List<MediaId> ids) {
         return ids.isEmpty()
                 ? ""
                 : "\nWarning: " + ids.size() + " uploaded files are missing from media/uploads, such as "
@@ -74,7 +71,7 @@ abstract class DataCommand implements Callable<Integer> {
     }
 
     /** Without this, a directory that cannot be searched would seem to hold no database. */
-    private static void requireAccess(Path directory) {
+    static void requireAccess(Path directory) {
         if (!Files.notExists(directory.resolve("CURRENT"))
                 && !Files.isReadable(directory.resolve("CURRENT"))
                 && !Files.isRegularFile(directory)) {
@@ -84,7 +81,7 @@ abstract class DataCommand implements Callable<Integer> {
     }
 
     /** Like {@link Path#toRealPath}, but the path, or the target of a link in it, need not exist. */
-    private static Path resolveLinks(Path path) throws IOException {
+    static Path resolveLinks(Path path) throws IOException {
         Path absolute = path.toAbsolutePath();
         if (!Files.notExists(absolute)) {
             return absolute.toRealPath();
@@ -96,14 +93,6 @@ abstract class DataCommand implements Callable<Integer> {
                         .normalize();
     }
 
-    /** Returns a new directory beside {@code target}, so that {@code target} itself is never incomplete. */
-    private static Path createStagingDirectory(Path target) throws IOException {
-        Path absolute = target.toAbsolutePath().normalize();
-        Path parent = requireNonNull(absolute.getParent());
-        DurableFiles.createDirectories(parent);
-        return Files.createTempDirectory(parent, absolute.getFileName() + ".partial-");
-    }
-
     @Command(name = "verify", description = "Checks every checksum, hash, signature and verdict of a stopped server.")
     static final class Verify extends DataCommand {
         @Override
@@ -111,7 +100,8 @@ abstract class DataCommand implements Callable<Integer> {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             requireAccess(config.dataDirectory());
             DiskRepair.requireMatchWithMirror(config.dataDirectory());
-            return "Verified " + verifyDirectory(config.dataDirectory(), config)
+            return "Verified "
+                    + verifyDirectory(config.dataDirectory(), new MediaDirectory(config.dataDirectory()), config)
                     + describeMissingUploads(listMissingUploads(config.dataDirectory(), config));
         }
     }
@@ -130,8 +120,8 @@ abstract class DataCommand implements Callable<Integer> {
             }
             // Reports a stopped server or a wrong token before the copy of the uploads.
             JsonClient.forAdminApi(config).get("/status");
-            Path staging = createStagingDirectory(target);
-            try {
+            try (PartialOutput output = new PartialOutput(target)) {
+                Path staging = output.getDirectory();
                 MediaDirectory media = new MediaDirectory(config.dataDirectory());
                 // An erasure after the checkpoint deletes a file that the checkpoint lists.
                 media.copyUploads(staging);
@@ -141,12 +131,10 @@ abstract class DataCommand implements Callable<Integer> {
                 try (Database database = Database.openForSalvage(staging)) {
                     new MediaDirectory(staging).deleteErasedCopies(media, new OverlayStore(database), config.media());
                 }
-                String content = verifyDirectory(staging, config);
-                DataDirectories.renameDirectory(staging, target);
+                String content = verifyDirectory(staging, new MediaDirectory(staging), config);
+                output.publishDirectory();
                 return "Saved " + content + " in " + target
                         + describeMissingUploads(listMissingUploads(target, config));
-            } finally {
-                DataDirectories.deleteDirectory(staging);
             }
         }
 
@@ -159,70 +147,6 @@ abstract class DataCommand implements Callable<Integer> {
                 throw new ConfigException("admin.listen is not the address of a Weft server");
             }
             DataDirectories.moveFiles(config.dataDirectory().resolve(name), staging);
-        }
-    }
-
-    @Command(name = "restore", description = "Replaces a stopped server's data with a backup, and keeps the old data.")
-    static final class Restore extends DataCommand {
-        @Parameters(paramLabel = "DIRECTORY")
-        Path source;
-
-        @Override
-        String executeCommand(ServerConfig config) throws IOException {
-            requireAccess(source);
-            if (!Database.hasDatabase(source)) {
-                throw new ConfigException(source + " is not a directory from \"weft backup\"");
-            }
-            // A symbolic link, such as to a larger disk, must keep leading to the data.
-            Path dataDirectory = resolveLinks(config.dataDirectory());
-            requireSettingsOutside(dataDirectory, config);
-            FileOwnership.rejectRootUnlessOwner(dataDirectory);
-            Database.requireUnlocked(dataDirectory);
-            Path staging = createStagingDirectory(dataDirectory);
-            try {
-                DataDirectories.copyFiles(source, staging);
-                new MediaDirectory(source).copyUploads(staging);
-                String message = "Restored " + verifyDirectory(staging, config);
-                ServerIdentity identity = PemFiles.readIdentity(config, PemFiles.readTrustRoot(config));
-                String warning;
-                try (Database database = new Database(staging)) {
-                    database.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
-                    ReplacedData replaced = new ReplacedData(dataDirectory, database, config.media(), identity);
-                    warning = replaced.copyLaterChanges();
-                    replaced.copyMissingUploads(staging);
-                }
-                if (Files.exists(dataDirectory)) {
-                    Database.requireUnlocked(dataDirectory);
-                    Path previous = Path.of(dataDirectory + ".before-restore-" + System.currentTimeMillis());
-                    DataDirectories.renameDirectory(dataDirectory, previous);
-                    message += "; the previous data is in " + previous;
-                }
-                DataDirectories.renameDirectory(staging, dataDirectory);
-                return message + warning + describeMissingUploads(listMissingUploads(dataDirectory, config));
-            } finally {
-                DataDirectories.deleteDirectory(staging);
-            }
-        }
-
-        /** The whole directory is set aside, and a backup holds none of these files. */
-        private void requireSettingsOutside(Path dataDirectory, ServerConfig config) throws IOException {
-            List<Path> files = new ArrayList<>(List.of(
-                    configOption.file,
-                    config.keyFile(),
-                    config.certificateFile(),
-                    config.rootCertificateFile(),
-                    config.admin().tokenFile()));
-            ServerConfig.ClientTls tls = config.client().tls();
-            if (tls != null) {
-                files.addAll(List.of(tls.keyFile(), tls.certificateFile()));
-            }
-            for (Path file : files) {
-                Path parent = resolveLinks(requireNonNull(file.toAbsolutePath().getParent()));
-                if (parent.startsWith(dataDirectory) || resolveLinks(file).startsWith(dataDirectory)) {
-                    throw new ConfigException(file + " is inside data_directory, which a restore replaces; move the"
-                            + " configuration, keys, certificates and admin token out of " + dataDirectory);
-                }
-            }
         }
     }
 }

@@ -169,6 +169,13 @@ final class DoctorCommand implements Callable<Integer> {
     }
 
     private void checkDisk(ServerStatus status) {
+        Long mediaFreeBytes = status.mediaFreeBytes();
+        if (mediaFreeBytes != null) {
+            printFinding(
+                    mediaFreeBytes < LOW_DISK_BYTES ? Level.WARNING : Level.OK,
+                    "media",
+                    (mediaFreeBytes >> 20) + " MiB free");
+        }
         String free = (status.diskFreeBytes() >> 20) + " MiB free";
         if (status.storageAvailable()) {
             printFinding(status.diskFreeBytes() < LOW_DISK_BYTES ? Level.WARNING : Level.OK, "disk", free);

@@ -27,7 +27,7 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             KeyCommand.class,
             DataCommand.Backup.class,
-            DataCommand.Restore.class,
+            RestoreCommand.class,
             DataCommand.Verify.class,
             BundleCommand.class,
             EraseCommand.class,
@@ -56,7 +56,9 @@ public final class Main {
         return "weft: "
                 + switch (exception) {
                     case ConfigException _, StorageException _ -> String.valueOf(exception.getMessage());
-                    case FileSystemException failure -> failure.getFile() + ": " + TextFiles.describeFailure(failure);
+                    case FileSystemException failure ->
+                        failure.getFile() + (failure.getOtherFile() == null ? "" : " -> " + failure.getOtherFile())
+                                + ": " + TextFiles.describeFailure(failure);
                     case IOException failure -> TextFiles.describeFailure(failure);
                     default -> throw exception;
                 };

@@ -2,7 +2,6 @@ package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -18,6 +17,7 @@ import org.dunmore.weft.server.client.account.UnverifiedAccounts;
 import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
+import org.dunmore.weft.server.storage.DataOwner;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.Lineage;
 import org.dunmore.weft.server.storage.OverlayStore;
@@ -29,13 +29,13 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedData.class);
 
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
-    String copyLaterChanges() {
+    String copyLaterChanges(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
-        if (!Database.hasDatabase(directory)) {
+        if (!Database.hasDatabase(databaseDirectory)) {
             addUnlistedUploads();
             return formatWarning("there is no previous database");
         }
-        try (Database replaced = Database.openForSalvage(directory)) {
+        try (Database replaced = Database.openForSalvage(databaseDirectory)) {
             return copyFrom(replaced);
         } catch (RuntimeException e) {
             // Damaged data can fail in any way, and must not prevent the restore.
@@ -44,17 +44,9 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         }
     }
 
-    /** Copies the uploads that the restored data in {@code target} lists but lacks, where this directory has them. */
-    void copyMissingUploads(Path target) throws IOException {
-        MediaDirectory media = new MediaDirectory(target);
-        media.copyIntactUploads(
-                new MediaDirectory(directory), media.listMissingUploads(new OverlayStore(restored), mediaConfig));
-    }
-
     private String copyFrom(Database replaced) {
         KeyValueStore source = new OverlayStore(replaced);
-        byte[] ownerKey = Table.DATA_OWNER.createKey();
-        if (!Arrays.equals(source.get(ownerKey), new OverlayStore(restored).get(ownerKey))) {
+        if (DataOwner.haveDifferentOwners(source, new OverlayStore(restored))) {
             addUnlistedUploads();
             return formatWarning("the previous data is not this server's");
         }

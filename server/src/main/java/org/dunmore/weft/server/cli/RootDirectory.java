@@ -2,6 +2,7 @@ package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
@@ -57,10 +58,10 @@ final class RootDirectory {
         return authority;
     }
 
-    /** Returns the issued certificates by name and generation. */
+    /** Returns the issued certificates by name and generation. Ignores hidden files, such as those of macOS. */
     List<ServerCertificate> listCertificates() throws IOException {
         return DataDirectories.listEntries(directory.resolve(REGISTER_NAME)).stream()
-                .filter(file -> file.toString().endsWith(".crt"))
+                .filter(file -> String.valueOf(file.getFileName()).matches("[^.].*\\.crt") && Files.isRegularFile(file))
                 .map(file -> PemFiles.read(
                         file, "issued certificate", PemFiles.CERTIFICATE, authority.getTrustRoot()::verifyCertificate))
                 .sorted(Comparator.comparing(ServerCertificate::name).thenComparingInt(ServerCertificate::generation))

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.config;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
@@ -10,7 +8,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads and creates the operator's small UTF-8 files. Failures are {@link ConfigException}s that name the file. */
@@ -52,12 +49,12 @@ public final class TextFiles {
     }
 
     private static void createFile(Path file, String text, String permissions) {
-        try {
-            Path directory = requireNonNull(file.toAbsolutePath().getParent());
-            DurableFiles.createDirectories(directory);
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-            Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-            DurableFiles.syncPath(directory);
+        try (PartialOutput output = new PartialOutput(file)) {
+            Files.createFile(
+                    output.getFile(),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+            Files.writeString(output.getFile(), text);
+            output.publishFile();
         } catch (IOException e) {
             throw new ConfigException("cannot create " + file + ": " + describeFailure(e), e);
         }

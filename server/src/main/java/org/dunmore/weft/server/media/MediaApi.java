@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.Room;
@@ -14,6 +15,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.media.MediaTooLargeException;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
@@ -40,7 +42,12 @@ public final class MediaApi implements AutoCloseable {
     private final Uploads uploads;
     private final Thumbnails thumbnails;
 
-    public MediaApi(ServerContext context, Node node, Function<Room, RoomView> views, ProtocolDriver driver) {
+    public MediaApi(
+            ServerContext context,
+            Node node,
+            Function<Room, RoomView> views,
+            ProtocolDriver driver,
+            Consumer<DamageReport> damageReporter) {
         this.context = context;
         Executor completionExecutor = completion -> context.eventLoop().execute(() -> {
             completion.run();
@@ -49,10 +56,11 @@ public final class MediaApi implements AutoCloseable {
         MediaWorker fileWorker = new MediaWorker("weft-media", completionExecutor);
         MediaWorker uploadWorker = new MediaWorker("weft-upload", completionExecutor);
         MediaWorker thumbnailWorker = new MediaWorker("weft-thumbnail", completionExecutor);
-        workers = List.of(fileWorker, uploadWorker, thumbnailWorker);
+        MediaWorker scrubWorker = new MediaWorker("weft-media-scrub", completionExecutor);
+        workers = List.of(fileWorker, scrubWorker, uploadWorker, thumbnailWorker);
         MediaDirectory directory = new MediaDirectory(context.config().dataDirectory());
         UploadLedger ledger = new UploadLedger(context.store(), context.config().media());
-        store = new MediaStore(directory, context.config().media(), ledger, fileWorker);
+        store = new MediaStore(directory, context.config().media(), ledger, fileWorker, damageReporter);
         service = node.startMedia(store, views, driver::measureRoundTripMillis);
         uploads = new Uploads(context, directory, ledger, uploadWorker);
         service.setRecoveryCheck(id -> !uploads.isUploadedSinceStart(id) && mayLackCitations());
@@ -61,6 +69,7 @@ public final class MediaApi implements AutoCloseable {
                 new UploadExpiry(context.eventLoop(), ledger, store, this::isCited, this::mayLackCitations);
         expiry.adoptUnlistedUploads(directory);
         expiry.scheduleSweep();
+        new UploadScrubber(context.eventLoop(), ledger, directory, store, service, scrubWorker).scheduleFirstPass();
     }
 
     public void addRoutes(SessionRouter routes) {

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.dunmore.weft.server.storage.DataDirectories;
 
 /** The quota of the cache directory, which evicts the least recently used files. Use it from one thread. */
 final class MediaCache {
@@ -32,7 +31,7 @@ final class MediaCache {
     /** Reads the existing files, whose order of use is taken to be that of their modification. */
     void loadEntries() throws IOException {
         record Entry(String name, long length, long modifiedMillis) {}
-        DataDirectories.listEntries(directory.getCache()).stream()
+        MediaDirectory.listMediaFiles(directory.getCache()).keySet().stream()
                 .map(Path::toFile)
                 .map(file -> new Entry(file.getName(), file.length(), file.lastModified()))
                 .sorted(Comparator.comparingLong(Entry::modifiedMillis))
@@ -79,10 +78,11 @@ final class MediaCache {
                 .mapToLong(name -> chargedBytesByName.getOrDefault(name, 0L))
                 .sum();
         if (pinnedBytes + requiredBytes > capacityBytes
-                || !directory.hasFreeSpace(requiredBytes - (usedBytes - pinnedBytes))) {
+                || !directory.hasFreeSpace(directory.getCache(), requiredBytes - (usedBytes - pinnedBytes))) {
             return false;
         }
-        while (usedBytes + requiredBytes > capacityBytes || !directory.hasFreeSpace(requiredBytes)) {
+        while (usedBytes + requiredBytes > capacityBytes
+                || !directory.hasFreeSpace(directory.getCache(), requiredBytes)) {
             Optional<String> oldest = chargedBytesByName.keySet().stream()
                     .filter(name -> !pinnedNames.contains(name))
                     .findFirst();

@@ -1,12 +1,20 @@
 package org.dunmore.weft.server.media;
 
+import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -15,6 +23,7 @@ import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.MediaConfig;
+import org.dunmore.weft.server.config.PartialOutput;
 import org.dunmore.weft.server.storage.DataDirectories;
 
 /** The attachments in a data directory or a backup. */
@@ -24,6 +33,17 @@ public record MediaDirectory(Path dataDirectory) {
 
     /** Files leave this much of the disk to messages. */
     private static final long RESERVED_DISK_BYTES = 256 << 20;
+
+    /** The same for a disk that holds no database. */
+    private static final long MIN_FREE_BYTES = 1 << 20;
+
+    /** Two directories count as sharing their space if their free bytes differ by less. Device numbers differ within a pool. */
+    private static final long SHARED_SPACE_TOLERANCE_BYTES = 32 << 20;
+
+    static final String PARTIAL_SUFFIX = ".partial";
+
+    /** A file, a partial file or a thumbnail. */
+    private static final Pattern FILE_NAME = Pattern.compile("(" + MediaId.PATTERN + ")(\\.\\w+)?");
 
     static long getChargedBytes(long length) {
         return Math.max(length, MIN_CHARGED_BYTES);
@@ -44,13 +64,70 @@ public record MediaDirectory(Path dataDirectory) {
         return dataDirectory.resolve("media/damaged");
     }
 
-    /** Returns the directory of unfinished uploads. */
-    Path getIncoming() {
-        return dataDirectory.resolve("media/incoming");
+    /** Returns the path of an unfinished upload. It is on the file system of the finished ones. */
+    Path getIncomingFile(long number) {
+        return getUploads().resolve(number + PARTIAL_SUFFIX);
     }
 
-    boolean hasFreeSpace(long byteCount) {
-        return dataDirectory.toFile().getUsableSpace() - byteCount >= RESERVED_DISK_BYTES;
+    /** Deletes what a crash has left of unfinished uploads. Releases up to data format 6 kept them in media/incoming. */
+    void deleteIncomingFiles() throws IOException {
+        PartialOutput.deleteAbandoned(getUploads());
+        for (Path file : Files.notExists(getUploads()) ? List.<Path>of() : DataDirectories.listEntries(getUploads())) {
+            if (String.valueOf(file.getFileName())
+                    .matches("([0-9]+|" + MediaId.PATTERN + ")" + Pattern.quote(PARTIAL_SUFFIX))) {
+                Files.delete(file);
+            }
+        }
+        DataDirectories.deleteDirectory(dataDirectory.resolve("media/incoming"));
+    }
+
+    /** Returns the free bytes of the fuller of the disks that hold the uploads and the cache. */
+    public long getFreeBytes() {
+        return Math.min(measureFreeBytes(getUploads()), measureFreeBytes(getCache()));
+    }
+
+    /** {@code directory} may be a link to another disk. */
+    boolean hasFreeSpace(Path directory, long byteCount) {
+        long freeBytes = measureFreeBytes(directory);
+        return freeBytes - byteCount >= RESERVED_DISK_BYTES
+                || (freeBytes - byteCount >= MIN_FREE_BYTES
+                        && Math.abs(freeBytes - measureFreeBytes(dataDirectory)) > SHARED_SPACE_TOLERANCE_BYTES);
+    }
+
+    private static long measureFreeBytes(Path directory) {
+        Path parent = directory.toAbsolutePath().getParent();
+        return parent == null || Files.exists(directory, LinkOption.NOFOLLOW_LINKS)
+                ? directory.toFile().getUsableSpace()
+                : measureFreeBytes(parent);
+    }
+
+    /** Durably replaces {@code target}, which is never incomplete, even if it is on another file system. */
+    static void moveFile(Path source, Path target) throws IOException {
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncPath(requireNonNull(target.getParent()));
+        } catch (AtomicMoveNotSupportedException _) {
+            Path partial = Path.of(target + PARTIAL_SUFFIX);
+            try {
+                DurableFiles.syncPath(Files.copy(source, partial, StandardCopyOption.REPLACE_EXISTING));
+                moveFile(partial, target);
+                Files.delete(source);
+            } finally {
+                Files.deleteIfExists(partial);
+            }
+        }
+    }
+
+    /** Returns the files in {@code directory} that this server has written, each with its media ID. */
+    static Map<Path, MediaId> listMediaFiles(Path directory) throws IOException {
+        Map<Path, MediaId> idsByPath = new LinkedHashMap<>();
+        for (Path path : Files.notExists(directory) ? List.<Path>of() : DataDirectories.listEntries(directory)) {
+            Matcher name = FILE_NAME.matcher(String.valueOf(path.getFileName()));
+            if (name.matches()) {
+                idsByPath.put(path, new MediaId(name.group(1)));
+            }
+        }
+        return idsByPath;
     }
 
     /** Copies and syncs the uploads that the target lacks. The server may be running. */
@@ -156,29 +233,16 @@ public record MediaDirectory(Path dataDirectory) {
         return new UploadLedger.Entry(id, UploadLedger.UNKNOWN_UPLOADER, 0, 0, 0);
     }
 
-    /** Copies those of the uploads {@code ids} that are intact in {@code source}. */
-    public void copyIntactUploads(MediaDirectory source, List<MediaId> ids) throws IOException {
-        for (MediaId id : ids) {
-            Path path = source.getUploads().resolve(id.text());
-            if (isIntact(path)) {
-                DataDirectories.createPrivateDirectory(getUploads());
-                DataDirectories.copyFile(path, getUploads());
-                DurableFiles.syncPath(getUploads());
-            }
-        }
-    }
-
     public List<MediaId> listUploadIds() throws IOException {
         return listUploads().stream()
                 .map(path -> String.valueOf(path.getFileName()))
-                .filter(MediaId.PATTERN.asMatchPredicate())
                 .map(MediaId::new)
                 .toList();
     }
 
-    private static boolean isIntact(Path path) {
+    boolean hasIntactUpload(MediaId id) {
         try {
-            verifyFile(path);
+            verifyFile(getUploads().resolve(id.text()));
             return true;
         } catch (IOException | MalformedDataException _) {
             return false;
@@ -190,10 +254,15 @@ public record MediaDirectory(Path dataDirectory) {
         try (MediaFile file = MediaFile.openForReading(path)) {
             MediaManifest manifest = file.readManifest(new MediaId(String.valueOf(path.getFileName())));
             requireRule(file.findValidLength(manifest) == manifest.length(), "a block does not match its hash");
+        } catch (IOException e) {
+            throw DurableFiles.addPath(e, path);
         }
     }
 
     private List<Path> listUploads() throws IOException {
-        return Files.notExists(getUploads()) ? List.of() : DataDirectories.listEntries(getUploads());
+        return listMediaFiles(getUploads()).entrySet().stream()
+                .filter(file -> file.getKey().endsWith(file.getValue().text()))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 }

@@ -1,22 +1,19 @@
 package org.dunmore.weft.server.media;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
-import org.dunmore.weft.server.config.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,8 +127,7 @@ final class MediaFile implements AutoCloseable {
         }
         appendBytes(trailer.toByteArray());
         channel.force(true);
-        Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(requireNonNull(target.getParent()));
+        MediaDirectory.moveFile(path, target);
     }
 
     @Override

@@ -2,23 +2,25 @@ package org.dunmore.weft.server.media;
 
 import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.core.codec.MalformedDataException.requireRule;
+import static org.dunmore.weft.server.media.MediaDirectory.PARTIAL_SUFFIX;
 
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.federation.media.MediaFiles;
 import org.dunmore.weft.federation.media.MediaManifest;
+import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.MediaConfig;
@@ -31,13 +33,13 @@ import org.slf4j.LoggerFactory;
 /** The uploads, cached files and thumbnails on the disk. Call it on the event loop; a worker does the I/O. */
 final class MediaStore implements MediaFiles {
     private static final Logger LOG = LoggerFactory.getLogger(MediaStore.class);
-    private static final String PARTIAL_SUFFIX = ".partial";
     private static final long RETRY_AFTER_MILLIS = 5000;
 
     private final MediaDirectory directory;
     private final MediaConfig config;
     private final UploadLedger ledger;
     private final MediaWorker worker;
+    private final Consumer<DamageReport> damageReporter;
 
     /** Belongs to the worker's thread. */
     private @Nullable MediaCache loadedCache;
@@ -45,7 +47,13 @@ final class MediaStore implements MediaFiles {
     /** By the response that reads it. Belongs to the worker's thread. */
     private final Map<Object, MediaDownload> downloads = new HashMap<>();
 
-    MediaStore(MediaDirectory directory, MediaConfig config, UploadLedger ledger, MediaWorker worker) {
+    MediaStore(
+            MediaDirectory directory,
+            MediaConfig config,
+            UploadLedger ledger,
+            MediaWorker worker,
+            Consumer<DamageReport> damageReporter) {
+        this.damageReporter = damageReporter;
         this.directory = directory;
         this.config = config;
         this.ledger = ledger;
@@ -145,7 +153,7 @@ final class MediaStore implements MediaFiles {
     public CompletableFuture<?> appendRange(MediaId id, MediaManifest manifest, int offset, byte[] bytes) {
         boolean isUpload = findUploader(id) != null;
         return worker.submitAction(() -> {
-            if (!directory.hasFreeSpace(bytes.length)) {
+            if (!directory.hasFreeSpace(directory.getCache(), bytes.length)) {
                 throw createDiskFullError();
             }
             try (MediaFile file = MediaFile.openForWriting(getCache().accessEntry(id + PARTIAL_SUFFIX))) {
@@ -201,8 +209,7 @@ final class MediaStore implements MediaFiles {
             Path cached = getCache().accessEntry(id.text());
             if (Files.exists(cached)) {
                 DataDirectories.createPrivateDirectory(directory.getUploads());
-                Files.move(cached, directory.getUploads().resolve(id.text()), StandardCopyOption.ATOMIC_MOVE);
-                DurableFiles.syncPath(directory.getUploads());
+                MediaDirectory.moveFile(cached, directory.getUploads().resolve(id.text()));
                 getCache().deleteEntry(id.text());
             }
         });
@@ -221,7 +228,7 @@ final class MediaStore implements MediaFiles {
             Path upload = directory.getUploads().resolve(id.text());
             if (Files.exists(upload)) {
                 if (getCache().tryReserveEntry(id.text(), chargedBytes)) {
-                    Files.move(upload, getCache().accessEntry(id.text()), StandardCopyOption.ATOMIC_MOVE);
+                    MediaDirectory.moveFile(upload, getCache().accessEntry(id.text()));
                 } else {
                     Files.delete(upload);
                 }
@@ -338,6 +345,10 @@ final class MediaStore implements MediaFiles {
                 DataDirectories.createPrivateDirectory(directory.getUploads());
                 file.completeFile(manifest, null, directory.getUploads().resolve(id.text()));
                 Files.deleteIfExists(directory.getDamaged().resolve(id.text()));
+                reportUpload(
+                        id,
+                        DamageReport.Outcome.REPAIRED,
+                        "was damaged or missing, and was fetched from another server");
             } else {
                 file.completeFile(manifest, null, cache.accessEntry(id.text()));
                 cache.recordEntry(id.text(), manifest.length());
@@ -351,9 +362,17 @@ final class MediaStore implements MediaFiles {
         LOG.error("{} does not match its media ID; it will be fetched from another server that has it", path);
         if (path.startsWith(directory.getUploads())) {
             DataDirectories.createPrivateDirectory(directory.getDamaged());
-            Files.move(path, directory.getDamaged().resolve(id.text()), StandardCopyOption.REPLACE_EXISTING);
+            MediaDirectory.moveFile(path, directory.getDamaged().resolve(id.text()));
+            reportUpload(
+                    id,
+                    DamageReport.Outcome.DAMAGED,
+                    "was moved to media/damaged; the server fetches it if another server has it");
         }
         getCache().deleteEntry(id.text());
+    }
+
+    private void reportUpload(MediaId id, DamageReport.Outcome outcome, String detail) {
+        damageReporter.accept(new DamageReport(System.currentTimeMillis(), outcome, "media/uploads/" + id, detail));
     }
 
     private static String getThumbnailName(MediaId id, ThumbnailSize size) {

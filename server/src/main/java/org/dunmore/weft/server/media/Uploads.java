@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -43,8 +44,8 @@ final class Uploads {
         this.directory = directory;
         this.ledger = ledger;
         this.worker = worker;
-        if (Files.exists(directory.getIncoming())) {
-            var _ = worker.submitAction(() -> DataDirectories.deleteDirectory(directory.getIncoming()));
+        if (Files.exists(requireNonNull(directory.getUploads().getParent()))) {
+            var _ = worker.submitAction(directory::deleteIncomingFiles);
         }
     }
 
@@ -78,7 +79,7 @@ final class Uploads {
         private final String userId;
         private final String contentType;
         private final String fileName;
-        private final Path path = directory.getIncoming().resolve(Long.toString(++lastUploadNumber));
+        private final Path path = directory.getIncomingFile(++lastUploadNumber);
         private int receivedLength;
         private long reservedBytes;
         private boolean ended;
@@ -97,7 +98,7 @@ final class Uploads {
             reserveLength((long) receivedLength + bytes.length);
             receivedLength += bytes.length;
             return worker.submitAction(() -> {
-                lacksSpace |= !directory.hasFreeSpace(bytes.length);
+                lacksSpace |= !directory.hasFreeSpace(directory.getUploads(), bytes.length);
                 if (!lacksSpace) {
                     try (MediaFile file = openFile()) {
                         file.appendBytes(bytes);
@@ -146,7 +147,7 @@ final class Uploads {
         }
 
         private MediaFile openFile() throws IOException {
-            DataDirectories.createPrivateDirectory(directory.getIncoming());
+            DataDirectories.createPrivateDirectory(directory.getUploads());
             return MediaFile.openForWriting(path);
         }
 
@@ -169,7 +170,6 @@ final class Uploads {
                 MediaManifest manifest =
                         new MediaManifest(salt, contentType, fileName, receivedLength, blockHashes.toByteArray());
                 MediaId id = manifest.computeId();
-                DataDirectories.createPrivateDirectory(directory.getUploads());
                 file.completeFile(manifest, userId, directory.getUploads().resolve(id.text()));
                 return id;
             }

@@ -62,6 +62,16 @@ final class CommitMarker implements AutoCloseable {
         return ((FileTime) Files.getAttribute(directory.resolve("IDENTITY"), "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
+    /** Makes files that this program has moved into {@code directory} not count as a copy. */
+    static void renewStamp(Path directory) throws IOException {
+        Content content = readContent(directory);
+        if (content != null) {
+            try (CommitMarker marker = new CommitMarker(directory)) {
+                marker.writeSequenceNumber(content.sequenceNumber);
+            }
+        }
+    }
+
     void writeSequenceNumber(long sequenceNumber) throws IOException {
         markerFile.seek(0);
         markerFile.write(new Content(sequenceNumber, directoryStamp).encode().array());

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.storage;
 
-import static java.util.Objects.requireNonNull;
 import static org.dunmore.weft.server.config.DurableFiles.syncPath;
 
 import java.io.IOException;
@@ -25,13 +24,11 @@ public final class DataDirectories {
                 directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
 
-    /** Copies and syncs the regular files of {@code source}. A database has no subdirectories of its own. */
+    /** Copies and syncs the files of the database in {@code source}, without its mirror. */
     public static void copyFiles(Path source, Path target) throws IOException {
         createPrivateDirectory(target);
-        for (Path file : listEntries(source)) {
-            if (Files.isRegularFile(file)) {
-                copyFile(file, target);
-            }
+        for (Path file : listDatabaseFiles(source)) {
+            copyFile(file, target);
         }
         syncPath(target);
     }
@@ -40,9 +37,8 @@ public final class DataDirectories {
     public static void copyFile(Path file, Path targetDirectory) throws IOException {
         Path copy = targetDirectory.resolve(file.getFileName());
         try (InputStream input = Files.newInputStream(file)) {
-            Files.copy(input, copy);
+            DurableFiles.copyStream(input, file.toString(), copy);
         }
-        syncPath(copy);
     }
 
     /**
@@ -53,15 +49,14 @@ public final class DataDirectories {
         Map<Path, InputStream> inputs = new LinkedHashMap<>();
         try {
             try {
-                for (Path file : listEntries(source)) {
+                for (Path file : listDatabaseFiles(source)) {
                     inputs.put(target.resolve(file.getFileName()), Files.newInputStream(file));
                 }
             } finally {
                 deleteDirectory(source);
             }
             for (Map.Entry<Path, InputStream> input : inputs.entrySet()) {
-                Files.copy(input.getValue(), input.getKey());
-                syncPath(input.getKey());
+                DurableFiles.copyStream(input.getValue(), source.toString(), input.getKey());
             }
             syncPath(target);
         } finally {
@@ -71,10 +66,10 @@ public final class DataDirectories {
         }
     }
 
-    /** Renames {@code source} durably. Fails if {@code target} exists. */
-    public static void renameDirectory(Path source, Path target) throws IOException {
-        Files.move(source, target);
-        syncPath(requireNonNull(target.toAbsolutePath().getParent()));
+    static List<Path> listDatabaseFiles(Path directory) throws IOException {
+        return listEntries(directory).stream()
+                .filter(file -> DataFile.belongsToDatabase(String.valueOf(file.getFileName())))
+                .toList();
     }
 
     /** Deletes {@code directory}, if it exists, with its content. Symbolic links in it are not followed. */

@@ -214,6 +214,11 @@ public final class Database implements AutoCloseable {
         return unrepairedDamage;
     }
 
+    /** Logs and stores {@code report} within a second. Any thread may call it. */
+    public void reportDamage(DamageReport report) {
+        pendingReports.add(report);
+    }
+
     Scrubber getScrubber() {
         return requireNonNull(scrubber);
     }

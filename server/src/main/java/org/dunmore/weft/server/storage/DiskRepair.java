@@ -9,6 +9,8 @@ import java.util.List;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.PartialOutput;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +23,8 @@ public final class DiskRepair {
     /** After a sign of damage, compares all files with the mirror first, and rebuilds the store if damage remains. */
     public static Database openDatabase(Path directory, ServerIdentity identity) {
         try {
-            if (StoreRebuild.isUnfinished(directory)) {
-                try (var _ = lockDirectory(directory)) {
-                    StoreRebuild.finishRebuild(directory);
-                }
-            }
+            PartialOutput.deleteAbandoned(directory);
+            finishInstallation(directory);
             boolean thorough = DamageMarker.isPresent(directory);
             try {
                 return thorough ? verifyOrClose(new Database(directory)) : new Database(directory);
@@ -57,6 +56,37 @@ public final class DiskRepair {
             LOG.warn("reading the intact parts of {}: {}", directory, e.getMessage());
             RowSalvage.copyRows(directory, scratchDirectory);
             return scratchDirectory;
+        }
+    }
+
+    /** Returns the directory for a database that, once published, replaces the one in {@code directory}. */
+    public static PartialOutput stageDatabase(Path directory) throws IOException {
+        return StoreRebuild.stageDatabase(directory);
+    }
+
+    /** Moves a published database into {@code directory}, if there is one. */
+    public static void finishInstallation(Path directory) throws IOException {
+        if (StoreRebuild.isUnfinished(directory)) {
+            try (var _ = lockDirectory(directory)) {
+                StoreRebuild.finishRebuild(directory);
+            }
+        }
+    }
+
+    /** Moves the database that an installation has replaced to {@code target}. Returns where it is, or null if there was none. */
+    public static @Nullable Path moveReplacedFiles(Path directory, Path target) {
+        Path replaced = StoreRebuild.getReplacedDirectory(directory);
+        if (Files.notExists(replaced)) {
+            return null;
+        }
+        try {
+            StoreRebuild.moveDatabase(replaced, target);
+            StoreRebuild.deleteReplacedFiles(directory);
+            return target;
+        } catch (IOException e) {
+            LOG.warn("the previous data stays in {} until the next purge: {}", replaced, e.toString());
+            var _ = target.toFile().delete();
+            return replaced;
         }
     }
 

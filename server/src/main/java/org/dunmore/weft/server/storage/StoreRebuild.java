@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -14,13 +16,13 @@ import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.server.config.DurableFiles;
+import org.dunmore.weft.server.config.PartialOutput;
 
 /**
  * Replaces a damaged database with a new one that holds its readable primary rows and its readable events. The server then
  * imports the events, which derives all other tables. The names of the subdirectories record each step, for a crash.
  */
 final class StoreRebuild {
-    private static final String SCRATCH_NAME = "rebuild.partial";
     private static final String COMPLETE_NAME = "rebuild.complete";
     private static final String INSTALLING_NAME = "rebuild.installing";
     private static final String REPLACED_NAME = "rebuild.replaced";
@@ -28,39 +30,43 @@ final class StoreRebuild {
     private StoreRebuild() {}
 
     static void rebuildStore(Path directory, ServerIdentity identity, StorageException damage) throws IOException {
-        Path scratch = directory.resolve(SCRATCH_NAME);
-        try {
-            RowSalvage.copyRows(directory, scratch.resolve("rows"));
-            try (Database source = Database.openForSalvage(scratch.resolve("rows"));
-                    Database target = Database.openForBuilding(scratch.resolve("database"))) {
+        try (PartialOutput rows = new PartialOutput(directory.resolve("rows"));
+                PartialOutput staging = stageDatabase(directory)) {
+            RowSalvage.copyRows(directory, rows.getDirectory());
+            try (Database source = Database.openForSalvage(rows.getDirectory());
+                    Database target = Database.openForBuilding(staging.getDirectory())) {
                 fillStore(new OverlayStore(source), new OverlayStore(target), identity, damage);
             }
-            deleteReplacedFiles(directory);
-            DataDirectories.renameDirectory(scratch.resolve("database"), directory.resolve(COMPLETE_NAME));
-        } finally {
-            DataDirectories.deleteDirectory(scratch);
+            staging.publishDirectory();
         }
         finishRebuild(directory);
     }
 
-    /** Returns whether a crash has interrupted a rebuild. */
-    static boolean isUnfinished(Path directory) {
-        return Stream.of(SCRATCH_NAME, COMPLETE_NAME, INSTALLING_NAME)
-                .map(directory::resolve)
-                .anyMatch(Files::exists);
+    static PartialOutput stageDatabase(Path directory) throws IOException {
+        // No installation is under way, so these are the files of an earlier one.
+        deleteReplacedFiles(directory);
+        return new PartialOutput(directory.resolve(COMPLETE_NAME));
     }
 
-    /** Installs a complete new database, and discards an incomplete one. */
+    static Path getReplacedDirectory(Path directory) {
+        return directory.resolve(REPLACED_NAME);
+    }
+
+    /** Returns whether a crash has interrupted a rebuild. */
+    static boolean isUnfinished(Path directory) {
+        return Stream.of(COMPLETE_NAME, INSTALLING_NAME).map(directory::resolve).anyMatch(Files::exists);
+    }
+
+    /** Installs a complete new database, if there is one. */
     static void finishRebuild(Path directory) throws IOException {
-        DataDirectories.deleteDirectory(directory.resolve(SCRATCH_NAME));
         Path installing = directory.resolve(INSTALLING_NAME);
         if (Files.exists(directory.resolve(COMPLETE_NAME))) {
-            DataDirectories.deleteDirectory(directory.resolve(Mirror.DIRECTORY_NAME));
             moveDatabase(directory, directory.resolve(REPLACED_NAME));
-            DataDirectories.renameDirectory(directory.resolve(COMPLETE_NAME), installing);
+            DurableFiles.renamePath(directory.resolve(COMPLETE_NAME), installing);
         }
         if (Files.exists(installing)) {
             moveDatabase(installing, directory);
+            CommitMarker.renewStamp(directory);
             DataDirectories.deleteDirectory(installing);
         }
     }
@@ -95,12 +101,16 @@ final class StoreRebuild {
         target.commitWrites();
     }
 
-    private static void moveDatabase(Path source, Path target) throws IOException {
+    /** Fails between two file systems. */
+    static void moveDatabase(Path source, Path target) throws IOException {
+        List<Path> files = new ArrayList<>(DataDirectories.listDatabaseFiles(source));
+        Stream.of(source.resolve(Mirror.DIRECTORY_NAME)).filter(Files::exists).forEach(files::add);
+        if (files.isEmpty()) {
+            return;
+        }
         DataDirectories.createPrivateDirectory(target);
-        for (Path file : DataDirectories.listEntries(source)) {
-            if (DataFile.belongsToDatabase(String.valueOf(file.getFileName()))) {
-                Files.move(file, target.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-            }
+        for (Path file : files) {
+            Files.move(file, target.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
         }
         DurableFiles.syncPath(target);
         DurableFiles.syncPath(source);

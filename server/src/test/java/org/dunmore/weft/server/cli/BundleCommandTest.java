@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -245,6 +246,7 @@ class BundleCommandTest extends FederationFixture {
         disconnectSouth();
         Path beforeLoss = exportBundle("north", "south");
         federation.stopServer("south");
+        DataDirectories.deleteDirectory(directory.resolve("south/data"));
         runOn("south", "restore", directory.resolve("backup"));
         federation.startServer("south");
         JsonClient admin = federation.createAdminClient("south");

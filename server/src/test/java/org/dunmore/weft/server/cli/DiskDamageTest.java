@@ -166,6 +166,25 @@ class DiskDamageTest extends FederationFixture {
     }
 
     @Test
+    void gapInARoomWithoutAnotherServerIsFilledFromTheServerLog() throws Exception {
+        federation.addServer("south");
+        sendTexts("private", 2 * SEGMENT_ROW_COUNT);
+        JsonNode expected = getSummary("north");
+        waitUntil(() -> federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .at("/server_log/unarchived_rooms")
+                        .asInt()
+                == 0);
+
+        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
+
+        waitUntil(() -> getSummary("north").equals(expected));
+        assertThat(listTexts(alice)).isEqualTo(sentTexts);
+        assertThat(listReports("lost")).isEmpty();
+    }
+
+    @Test
     void roomWhoseRedactionWaitsBehindAGapDoesNotAnswer() throws Exception {
         String secretId = sendText("secret");
         startSplit();
@@ -216,6 +235,32 @@ class DiskDamageTest extends FederationFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreKeepsTheEventsAndTransactionsOfTheReplacedData(boolean isDamaged) throws Exception {
+        runOn("north", "backup", directory.resolve("backup"));
+        JsonClient bob = startSplit();
+        String laterRoomId = TrainingRun.createRoom(alice, "later");
+        String lastId = sendText("last");
+        JsonNode expected = getSummary("north");
+        federation.stopServer("north");
+        for (Path file : isDamaged ? FileFault.listFiles(data) : List.<Path>of()) {
+            selectFault().damageFile(file, random);
+        }
+
+        assertThat(runOn("north", "restore", directory.resolve("backup")))
+                .contains("the previous data is in")
+                .containsPattern("Kept 5[0-9]{2} events");
+        federation.startServer("north");
+
+        assertThat(listTexts(alice)).isEqualTo(sentTexts);
+        assertThat(alice.get("/joined_rooms").toString()).contains(laterRoomId);
+        assertThat(sendText("last")).isEqualTo(lastId);
+        healSplit();
+        assertThat(getSummary("south")).isEqualTo(expected);
+        assertThat(listTexts(bob)).endsWith("text-last");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"rebuild.complete", "rebuild.installing"})
     void startFinishesAnInterruptedInstallation(String stepName) throws Exception {
         JsonNode expected = getSummary("north");
@@ -223,13 +268,13 @@ class DiskDamageTest extends FederationFixture {
         DataDirectories.copyFiles(data, data.resolve(stepName));
         Files.delete(
                 stepName.equals("rebuild.complete") ? data.resolve("CURRENT") : data.resolve(stepName + "/CURRENT"));
-        Files.createDirectories(data.resolve("rebuild.partial/rows"));
+        Files.write(Files.createDirectory(data.resolve("rows.partial-1")).resolve(".weft-lock"), new byte[1]);
 
         federation.startServer("north");
 
         assertThat(getSummary("north")).isEqualTo(expected);
         assertThat(data.resolve(stepName)).doesNotExist();
-        assertThat(data.resolve("rebuild.partial")).doesNotExist();
+        assertThat(data.resolve("rows.partial-1")).doesNotExist();
     }
 
     /** Shares over two segments, which a restart moves to tables, and sends further messages without south. */

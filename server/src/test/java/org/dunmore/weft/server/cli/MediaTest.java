@@ -352,8 +352,12 @@ class MediaTest extends FederationFixture {
 
         assertThat(runOn("north", "restore", directory.resolve("backup"))).doesNotContain("missing");
 
+        // Over the data with the erasures, the first restore has returned neither file.
+        List<String> expectedUris = isDiverged ? List.of(citedAgainUri, uncitedUri) : List.of(uncitedUri);
         assertThat(listFiles("north"))
-                .containsExactlyInAnyOrder(getUploadPath("north", citedAgainUri), getUploadPath("north", uncitedUri));
+                .containsExactlyInAnyOrderElementsOf(expectedUris.stream()
+                        .map(uri -> getUploadPath("north", uri))
+                        .toList());
     }
 
     @Test
@@ -370,6 +374,7 @@ class MediaTest extends FederationFixture {
         runOn("north", "backup", directory.resolve("backup"));
         federation.stopServer("west");
         federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
         runOn("north", "restore", directory.resolve("older"));
         federation.startServer("north");
         waitUntil(() -> runOn("north", "erase").contains("may cite it"));
@@ -380,6 +385,13 @@ class MediaTest extends FederationFixture {
 
         Path path = getUploadPath("north", uri);
         assertThat(runOn("north", "erase")).contains("may cite it: the file " + path.getFileName());
+        // North has no address, and south stops dialing it as a seed once west has connected.
+        waitUntil(() -> federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .at("/recovery/uncompared_servers")
+                        .size()
+                == 1);
         federation.startServer("west");
         waitUntil(() -> !Files.exists(path));
     }
@@ -706,13 +718,13 @@ class MediaTest extends FederationFixture {
         Files.write(path, bytes);
     }
 
-    private static byte[] createContent(int length) {
+    static byte[] createContent(int length) {
         byte[] content = new byte[length];
         new Random(length).nextBytes(content);
         return content;
     }
 
-    private static String citeFile(JsonClient user, String roomId, String uri) {
+    static String citeFile(JsonClient user, String roomId, String uri) {
         return user.sendRequest(
                         "PUT",
                         "/rooms/" + roomId + "/send/m.room.message/" + System.nanoTime(),
@@ -721,7 +733,7 @@ class MediaTest extends FederationFixture {
                 .asString();
     }
 
-    private static String uploadFile(JsonClient user, byte[] content) throws Exception {
+    static String uploadFile(JsonClient user, byte[] content) throws Exception {
         return readUri(sendRequest(createUpload(user).POST(BodyPublishers.ofByteArray(content))));
     }
 
@@ -730,7 +742,7 @@ class MediaTest extends FederationFixture {
         return Json.MAPPER.readTree(response.body()).path("content_uri").asString();
     }
 
-    private static HttpResponse<byte[]> downloadFile(JsonClient user, String uri) throws Exception {
+    static HttpResponse<byte[]> downloadFile(JsonClient user, String uri) throws Exception {
         return sendRequest(createDownload(user, uri));
     }
 

@@ -41,8 +41,8 @@ class ReplacedDataTest {
             });
         }
         try (Database restored = new Database(backup)) {
-            String report =
-                    new ReplacedData(live, restored, new MediaConfig(1, 1, 1, 1), createIdentity()).copyLaterChanges();
+            String report = new ReplacedData(live, restored, new MediaConfig(1, 1, 1, 1), createIdentity())
+                    .copyLaterChanges(live);
 
             assertThat(new OverlayStore(restored).get(table.createKey(1))).containsExactly(1);
             return report;

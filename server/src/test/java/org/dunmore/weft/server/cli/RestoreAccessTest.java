@@ -261,10 +261,10 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
-    void refusesToSetTheKeyAside() throws IOException {
+    void leavesTheKeyInTheDataDirectory() throws IOException {
         createBackup("first");
         federation.editConfig("north", "data_directory = \"data\"", "data_directory = \".\"");
-        assertThatThrownBy(() -> restoreBackup("first")).hasMessageContaining("is inside data_directory");
+        restoreBackup("first");
         assertThat(directory.resolve("north/server.key")).exists();
     }
 

@@ -6,6 +6,7 @@ import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -30,6 +31,7 @@ class RestoredClientTest extends FederationFixture {
                         .size()
                 == 2);
         federation.stopServer("south");
+        DataDirectories.deleteDirectory(directory.resolve("south/data"));
         runOn("south", "restore", directory.resolve("backup"));
     }
 

@@ -32,7 +32,11 @@ class MediaStoreTest {
         MediaConfig config = new MediaConfig(1 << 20, 0, 0, 1 << 20);
         try (MediaWorker worker = new MediaWorker("test-media", Runnable::run)) {
             MediaStore store = new MediaStore(
-                    new MediaDirectory(directory), config, new UploadLedger(new MemoryStore(), config), worker);
+                    new MediaDirectory(directory),
+                    config,
+                    new UploadLedger(new MemoryStore(), config),
+                    worker,
+                    _ -> {});
             assertThat(store.openPartialFile(id, manifest).join()).isZero();
             store.appendRange(id, manifest, 0, new byte[] {1, 9}).join();
             assertThat(store.openPartialFile(id, manifest).join()).isEqualTo(2);

@@ -52,7 +52,7 @@ class UploadExpiryTest {
             UploadExpiry expiry = new UploadExpiry(
                     channel.eventLoop(),
                     ledger,
-                    new MediaStore(directory, CONFIG, ledger, worker),
+                    new MediaStore(directory, CONFIG, ledger, worker, _ -> {}),
                     entry -> entry.id().equals(citedId),
                     () -> false);
             expiry.adoptUnlistedUploads(directory);
