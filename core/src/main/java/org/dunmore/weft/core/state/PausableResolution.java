@@ -71,7 +71,7 @@ final class PausableResolution {
     private void runResolution(Supplier<RoomState> resolution) {
         try {
             sliceStart.acquireUninterruptibly();
-            result = resolution.get();
+            result = isCanceled ? null : resolution.get();
         } catch (RuntimeException | Error e) {
             failure = e;
         } finally {

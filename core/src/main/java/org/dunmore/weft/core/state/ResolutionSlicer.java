@@ -34,10 +34,11 @@ final class ResolutionSlicer {
         long startWork = work.getMicroseconds();
         RoomState state = isResolving(frontier) ? null : startResolution(frontier, workBudget);
         PausableResolution resolution = paused;
-        if (resolution != null) {
+        long remainingWork = Math.max(1, workBudget) - (work.getMicroseconds() - startWork);
+        if (resolution != null && remainingWork > 0) {
             // A resolution that throws has ended.
             paused = null;
-            state = resolution.runSlice(Math.max(0, workBudget - (work.getMicroseconds() - startWork)));
+            state = resolution.runSlice(remainingWork);
             paused = state == null ? resolution : null;
         }
         long sliceWork = work.getMicroseconds() - startWork;
