@@ -26,19 +26,31 @@ public final class PageCache {
 
     private final SwapFile swapFile;
     private final long maxBytes;
-    private final long maxPageCount;
     private final ArrayDeque<Page> loadedPages = new ArrayDeque<>();
     private final IntArrayList freeSlots = new IntArrayList();
+
+    /** Pads a short page to the length that the swap file takes. */
+    private final int[] transferBuffer;
+
+    private long loadedBytes;
     private int slotCount;
     private long transferCount;
 
     /** All zero until it is written. */
     static final class Page {
-        /** Null unless the page is loaded. A page that is shorter than the page length is never evicted. */
+        /** Null unless the page is loaded. */
         int @Nullable [] values;
 
         boolean isDirty;
+
+        /** The first page of a small array is shorter than the page length. */
+        int length;
+
         private int slot = NO_SLOT;
+
+        Page(int length) {
+            this.length = length;
+        }
     }
 
     public PageCache(SwapFile swapFile, long maxBytes, long hashSeed) {
@@ -51,7 +63,7 @@ public final class PageCache {
         this.maxBytes = maxBytes;
         this.hashSeed = hashSeed;
         pageShift = Integer.numberOfTrailingZeros(pageBytes / Integer.BYTES);
-        maxPageCount = maxBytes / pageBytes;
+        transferBuffer = new int[1 << pageShift];
     }
 
     public long getMaxBytes() {
@@ -64,26 +76,30 @@ public final class PageCache {
     }
 
     int[] loadPage(Page page) {
-        int[] values = evictPages();
+        int[] evicted = evictPages(page.length);
+        int[] values = evicted != null && evicted.length == page.length ? evicted : new int[page.length];
         if (page.slot == NO_SLOT) {
             Arrays.fill(values, 0);
         } else {
             transferCount++;
-            swapFile.readPage(page.slot, values);
+            swapFile.readPage(page.slot, transferBuffer);
+            System.arraycopy(transferBuffer, 0, values, 0, values.length);
         }
         page.values = values;
         loadedPages.add(page);
+        loadedBytes += (long) Integer.BYTES * page.length;
         return values;
     }
 
-    /** Gives {@code page}, which is new or short, at least {@code minLength} values, or else the page length. */
+    /** Gives the short {@code page} at least {@code minLength} values, or else the page length. */
     void growPage(Page page, long minLength) {
-        int[] oldValues = page.values == null ? new int[0] : page.values;
-        long length = Math.max(minLength, oldValues.length * 3L / 2);
-        int[] values = length >= 1 << pageShift ? loadPage(page) : new int[(int) length];
-        System.arraycopy(oldValues, 0, values, 0, oldValues.length);
-        page.values = values;
-        page.isDirty = true;
+        int length = (int) Math.min(Math.max(minLength, page.length * 3L / 2), 1 << pageShift);
+        evictPages(length - page.length);
+        if (page.values != null) {
+            page.values = Arrays.copyOf(page.values, length);
+            loadedBytes += (long) Integer.BYTES * (length - page.length);
+        }
+        page.length = length;
     }
 
     /** Frees the memory and the slot of {@code page}, which must not be used again. */
@@ -94,22 +110,21 @@ public final class PageCache {
         }
     }
 
-    /** Makes room for one page, and returns an array for it with arbitrary content. */
-    private int[] evictPages() {
+    /** Frees the heap for {@code valueCount} more values, and returns the array of the last evicted page, if any. */
+    private int @Nullable [] evictPages(int valueCount) {
         int[] values = null;
-        while (loadedPages.size() >= maxPageCount) {
+        while (loadedBytes + (long) Integer.BYTES * valueCount > maxBytes) {
             Page page = loadedPages.remove();
-            if (page.values == null) {
-                continue;
-            }
-            if (page.isDirty && !writePage(page)) {
+            if (page.values != null && page.isDirty && !writePage(page)) {
                 loadedPages.add(page);
                 break;
             }
+            // A released page counts until here, which bounds the queue.
+            loadedBytes -= (long) Integer.BYTES * page.length;
             values = page.values;
             page.values = null;
         }
-        return values != null ? values : new int[1 << pageShift];
+        return values;
     }
 
     private boolean writePage(Page page) {
@@ -117,7 +132,9 @@ public final class PageCache {
             page.slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
         }
         transferCount++;
-        page.isDirty = !swapFile.writePage(page.slot, requireNonNull(page.values));
+        System.arraycopy(requireNonNull(page.values), 0, transferBuffer, 0, page.length);
+        Arrays.fill(transferBuffer, page.length, transferBuffer.length, 0);
+        page.isDirty = !swapFile.writePage(page.slot, transferBuffer);
         return !page.isDirty;
     }
 }

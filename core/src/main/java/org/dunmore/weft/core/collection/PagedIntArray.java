@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.collection;
 
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.Arrays;
 import org.dunmore.weft.core.collection.PageCache.Page;
 
 /** A resizable array of integers whose pages a {@link PageCache} can move out of the heap. New elements are 0. */
@@ -25,15 +26,12 @@ public final class PagedIntArray {
     }
 
     public int getInt(long index) {
-        Page page = getPage(index);
-        int[] values = page.values;
-        return (values != null ? values : cache.loadPage(page))[(int) index & offsetMask];
+        return getValues(getPage(index))[(int) index & offsetMask];
     }
 
     public void setInt(long index, int value) {
         Page page = getPage(index);
-        int[] values = page.values;
-        (values != null ? values : cache.loadPage(page))[(int) index & offsetMask] = value;
+        getValues(page)[(int) index & offsetMask] = value;
         page.isDirty = true;
     }
 
@@ -58,20 +56,33 @@ public final class PagedIntArray {
         setLong(size - 2, value);
     }
 
+    public int[] toArray() {
+        int[] copy = new int[Math.toIntExact(size)];
+        for (int start = 0; start < copy.length; start += offsetMask + 1) {
+            System.arraycopy(getValues(getPage(start)), 0, copy, start, Math.min(copy.length - start, offsetMask + 1));
+        }
+        return copy;
+    }
+
+    public void fillZeros() {
+        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+            Arrays.fill(getValues(pages[pageIndex]), 0);
+            pages[pageIndex].isDirty = true;
+        }
+    }
+
     public void ensureSize(long minSize) {
         if (minSize <= size) {
             return;
         }
-        boolean wasEmpty = size == 0;
         size = minSize;
         int minPageCount = countPages(size);
         pages = ObjectArrays.grow(pages, minPageCount);
-        while (pageCount < minPageCount) {
-            pages[pageCount++] = new Page();
+        for (; pageCount < minPageCount; pageCount++) {
+            // The first page starts short, so that a small array takes little heap.
+            pages[pageCount] = new Page(pageCount == 0 ? 0 : offsetMask + 1);
         }
-        // The first page starts short, so that a small array takes little heap.
-        int[] firstValues = pages[0].values;
-        if (firstValues == null ? wasEmpty : firstValues.length < Math.min(size, offsetMask + 1)) {
+        if (pages[0].length < Math.min(size, offsetMask + 1)) {
             cache.growPage(pages[0], size);
         }
     }
@@ -89,6 +100,11 @@ public final class PagedIntArray {
             cache.releasePage(pages[--pageCount]);
         }
         size = maxSize;
+    }
+
+    private int[] getValues(Page page) {
+        int[] values = page.values;
+        return values != null ? values : cache.loadPage(page);
     }
 
     private int countPages(long elementCount) {

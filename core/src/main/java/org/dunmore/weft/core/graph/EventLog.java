@@ -3,6 +3,7 @@ package org.dunmore.weft.core.graph;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -12,12 +13,14 @@ import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one room by position. Only the last segment and a shared cache are in the heap.
+ * The rows of one room by position. Only caches that all rooms share are in the heap.
  *
  * <p>A full segment is one value. Until then each append stores its rows under the index of the first of them
  * in the segment. The next segment overwrites those keys, so they need no deletion and rarely outlive the memtable.
+ * The <em>tail</em> is the last rows of that open segment in the heap. An append after an eviction starts a new tail.
  */
 final class EventLog implements RowContext {
     private static final Compression COMPRESSION = new Compression(1, 4096);
@@ -34,7 +37,10 @@ final class EventLog implements RowContext {
     private final int roomNumber;
     private final RoomCaches caches;
     private final StateGraph stateGraph;
-    private Segment tail = new Segment(INITIAL_TAIL_BYTES);
+
+    /** The tail during an append. Otherwise it is in {@link RoomCaches#tails}, or evicted. */
+    private @Nullable Segment growingTail;
+
     private int length;
     private int flushedLength;
     private int flushedTailBytes;
@@ -51,17 +57,10 @@ final class EventLog implements RowContext {
                 Table.SEGMENTS.createKey(roomNumber + 1),
                 (key, _) -> ByteReader.getInt(key, key.length - Integer.BYTES));
         length = lastSegmentStart == null ? 0 : lastSegmentStart + Segment.ROW_COUNT;
-        int tailStart = length;
-        store.scanPrefix(Table.TAIL_ROWS.createKey(roomNumber), (_, value) -> {
-            ByteReader reader = new ByteReader(value);
-            if (reader.readVarint() == length) {
-                tail.appendRows(reader.readBytes(reader.getRemaining()));
-                length = tailStart + tail.rowCount;
-            }
-            return true;
-        });
+        Segment tail = readOpenSegment(length, Integer.MAX_VALUE);
+        length += tail.rowCount;
         flushedLength = length;
-        flushedTailBytes = tail.data.size();
+        caches.tails().put(roomNumber, 0, tail);
     }
 
     int getLength() {
@@ -76,16 +75,16 @@ final class EventLog implements RowContext {
     StoredEvent getEvent(int position) {
         Objects.checkIndex(position, length);
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment = position >= length - tail.rowCount
-                ? tail
-                : caches.segments().findSegment(roomNumber, position - rowIndex);
+        boolean isOpen = position >= getOpenStart();
+        Segment segment = isOpen ? findTail(position) : caches.segments().findSegment(roomNumber, position - rowIndex);
         if (segment == null) {
             byte[] row = caches.rows().get(roomNumber, position);
             if (row != null) {
                 return new StoredEvent(this, row, 0, position);
             }
-            segment = loadSegment(position - rowIndex);
+            segment = isOpen ? loadWholeTail() : loadSegment(position - rowIndex);
         }
+        rowIndex = isOpen ? segment.rowCount - (length - position) : rowIndex;
         segment.shared = true;
         return new StoredEvent(this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], position);
     }
@@ -103,11 +102,14 @@ final class EventLog implements RowContext {
     /** Keeps a row that later events are likely to cite, so that reading it then does not load its whole segment. */
     void retainRow(int position) {
         int rowIndex = position & (Segment.ROW_COUNT - 1);
-        Segment segment = position >= length - tail.rowCount
-                ? tail
-                : caches.segments().findSegment(roomNumber, position - rowIndex);
+        boolean isOpen = position >= getOpenStart();
+        Segment segment = isOpen ? findTail(position) : caches.segments().findSegment(roomNumber, position - rowIndex);
         if (segment != null) {
-            caches.rows().put(roomNumber, position, segment.copyRow(rowIndex));
+            caches.rows()
+                    .put(
+                            roomNumber,
+                            position,
+                            segment.copyRow(isOpen ? segment.rowCount - (length - position) : rowIndex));
         }
     }
 
@@ -116,6 +118,7 @@ final class EventLog implements RowContext {
         if (body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES) {
             texts.storeLongText(length, body);
         }
+        Segment tail = growingTail != null ? growingTail : startAppend();
         tail.appendRow(caches.rowWriter().encodeRow(row, parentPositions, length++, branch, cutPoint));
         if (row.entry().signature() != null) {
             retainRow(length - 1);
@@ -124,10 +127,12 @@ final class EventLog implements RowContext {
                 caches.rows().remove(roomNumber, parentPositions[0]);
             }
         }
-        if (tail.rowCount == Segment.ROW_COUNT) {
+        if (length - getOpenStart() == Segment.ROW_COUNT) {
             sealTail(row.blockPosition() != NewRow.NO_BLOCK, cutPoint);
         } else if (cutPoint) {
-            flushTail();
+            storeTailRows(flushedLength, tail, flushedTailBytes);
+            growingTail = null;
+            caches.tails().put(roomNumber, 0, tail);
         }
     }
 
@@ -138,9 +143,10 @@ final class EventLog implements RowContext {
         ByteWriter row = caches.rowWriter().encodeErasedRow(getEvent(position), erasedBody);
         texts.replaceLongText(position, erasedBody);
         caches.rows().remove(roomNumber, position);
-        if (position >= length - tail.rowCount) {
-            tail = tail.copyWithRow(rowIndex, row);
-            flushWholeTail();
+        if (position >= getOpenStart()) {
+            Segment erased = loadWholeTail().copyWithRow(rowIndex, row);
+            storeTailRows(startPosition, erased, 0);
+            caches.tails().put(roomNumber, 0, erased);
         } else {
             Segment cached = caches.segments().findSegment(roomNumber, startPosition);
             Segment segment = cached != null ? cached : loadSegment(startPosition);
@@ -153,17 +159,66 @@ final class EventLog implements RowContext {
 
     /** Deletes the stored rows of the tail that a full segment or an erasure has superseded. */
     void deleteSupersededRows() {
+        Segment tail = loadWholeTail();
         List<byte[]> keys = new ArrayList<>();
         store.scanPrefix(Table.TAIL_ROWS.createKey(roomNumber), (key, _) -> keys.add(key));
         keys.forEach(store::delete);
-        flushWholeTail();
+        storeTailRows(getOpenStart(), tail, 0);
     }
 
-    /** A start ignores the later values of the tail, because their rows do not continue this one's. */
-    private void flushWholeTail() {
-        flushedLength = length - tail.rowCount;
-        flushedTailBytes = 0;
-        flushTail();
+    /** Returns the position of the open segment's first row. */
+    private int getOpenStart() {
+        return flushedLength & -Segment.ROW_COUNT;
+    }
+
+    /** Returns the tail if it starts at or before {@code position}. */
+    private @Nullable Segment findTail(int position) {
+        Segment tail = growingTail != null ? growingTail : caches.tails().get(roomNumber, 0);
+        return tail != null && position >= length - tail.rowCount ? tail : null;
+    }
+
+    private Segment startAppend() {
+        // The cache must not hold a segment whose size changes.
+        Segment cached = caches.tails().remove(roomNumber, 0);
+        growingTail = cached != null ? cached : new Segment(INITIAL_TAIL_BYTES);
+        flushedTailBytes = growingTail.data.size();
+        return growingTail;
+    }
+
+    /** Extends the tail to the start of the open segment. */
+    private Segment loadWholeTail() {
+        Segment whole = findTail(getOpenStart());
+        if (whole != null) {
+            return whole;
+        }
+        whole = readOpenSegment(getOpenStart(), flushedLength);
+        if (getOpenStart() + whole.rowCount != flushedLength) {
+            throw new IllegalStateException("the stored rows of room %d end at position %d, expected %d"
+                    .formatted(roomNumber, getOpenStart() + whole.rowCount, flushedLength));
+        }
+        if (growingTail == null) {
+            caches.tails().put(roomNumber, 0, whole);
+        } else {
+            byte[] unflushedRows =
+                    Arrays.copyOfRange(growingTail.data.getBuffer(), flushedTailBytes, growingTail.data.size());
+            flushedTailBytes = whole.data.size();
+            whole.appendRows(unflushedRows);
+            growingTail = whole;
+        }
+        return whole;
+    }
+
+    /** Skips the values that do not continue the rows before them, which a full segment or an erasure has superseded. */
+    private Segment readOpenSegment(int startPosition, int endPosition) {
+        Segment segment = new Segment(INITIAL_TAIL_BYTES);
+        store.scanPrefix(Table.TAIL_ROWS.createKey(roomNumber), (_, value) -> {
+            ByteReader reader = new ByteReader(value);
+            if (reader.readVarint() == startPosition + segment.rowCount) {
+                segment.appendRows(reader.readBytes(reader.getRemaining()));
+            }
+            return startPosition + segment.rowCount < endPosition;
+        });
+        return segment;
     }
 
     /** Returns the stored value. */
@@ -176,16 +231,17 @@ final class EventLog implements RowContext {
         return stored;
     }
 
-    private void flushTail() {
-        int byteCount = tail.data.size() - flushedTailBytes;
-        ByteWriter value = new ByteWriter(byteCount + 10).writeVarint(flushedLength);
-        value.writeBytes(tail.data.getBuffer(), flushedTailBytes, byteCount);
-        store.put(Table.TAIL_ROWS.createKey(roomNumber, flushedLength % Segment.ROW_COUNT), value.toByteArray());
+    /** Stores the rows from {@code startPosition} on, which start at {@code startOffset} of {@code tail}. */
+    private void storeTailRows(int startPosition, Segment tail, int startOffset) {
+        int byteCount = tail.data.size() - startOffset;
+        ByteWriter value = new ByteWriter(byteCount + 10).writeVarint(startPosition);
+        value.writeBytes(tail.data.getBuffer(), startOffset, byteCount);
+        store.put(Table.TAIL_ROWS.createKey(roomNumber, startPosition % Segment.ROW_COUNT), value.toByteArray());
         flushedLength = length;
-        flushedTailBytes = tail.data.size();
     }
 
     private void sealTail(boolean textsInBlock, boolean endOfAppend) {
+        Segment tail = loadWholeTail();
         int startPosition = length - Segment.ROW_COUNT;
         byte[] stored = storeSegment(startPosition, tail, textsInBlock ? NO_COMPRESSION : COMPRESSION);
         if (textsInBlock && !tail.shared && !endOfAppend) {
@@ -194,7 +250,7 @@ final class EventLog implements RowContext {
             tail.clear();
         } else {
             caches.segments().addSealed(roomNumber, startPosition, tail);
-            tail = new Segment(endOfAppend ? INITIAL_TAIL_BYTES : tail.data.size() + tail.data.size() / 8);
+            growingTail = endOfAppend ? null : new Segment(tail.data.size() + tail.data.size() / 8);
         }
         flushedLength = length;
         flushedTailBytes = 0;

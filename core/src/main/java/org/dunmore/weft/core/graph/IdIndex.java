@@ -6,10 +6,12 @@ import java.util.BitSet;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a position by event ID. An entry is 32 bits of the ID and the position, and the log confirms each match.
@@ -31,6 +33,7 @@ final class IdIndex {
     private static final int INITIAL_PART_BYTES = 2560;
     private static final int ENTRY_BYTES = 8;
     private static final int SCANNED_BYTES_PER_COST_UNIT = 256;
+    private static final int MIN_TABLE_LENGTH = 16;
     private static final int OFFSET_BITS = 14;
     private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
 
@@ -42,10 +45,10 @@ final class IdIndex {
     private final SizedCache<int[]> fullTables;
 
     /** Open addressing. An entry is 18 bits of the ID, then 1 + the offset in the generation; 0 is a free slot. */
-    private int[] currentTable = new int[16];
+    private final PagedIntArray currentTable;
 
-    /** By offset in the generation: the result of {@link #getPrefix}. Half as long as {@link #currentTable}. */
-    private long[] prefixes = new long[8];
+    /** By offset in the generation: a long, the result of {@link #getPrefix}. As large as {@link #currentTable}. */
+    private final PagedIntArray prefixes;
 
     private int generationStart;
 
@@ -56,11 +59,13 @@ final class IdIndex {
         UNCONFIRMED
     }
 
-    IdIndex(KeyValueStore store, int roomNumber, EventLog log, SizedCache<int[]> fullTables, int generationStart) {
+    IdIndex(KeyValueStore store, int roomNumber, EventLog log, RoomCaches caches, int generationStart) {
         this.store = store;
         this.roomNumber = roomNumber;
         this.log = log;
-        this.fullTables = fullTables;
+        fullTables = caches.idTables();
+        currentTable = new PagedIntArray(caches.pages());
+        prefixes = new PagedIntArray(caches.pages());
         this.generationStart = generationStart;
     }
 
@@ -98,15 +103,15 @@ final class IdIndex {
     /** Adds the event at {@code position}, which must follow the last one added, by {@link EventId#getLeadingWord()}. */
     void addEvent(long leadingWord, int position) {
         int offset = position - generationStart;
-        if (offset == prefixes.length) {
-            prefixes = Arrays.copyOf(prefixes, 2 * offset);
-            currentTable = new int[2 * prefixes.length];
+        if (2L * offset == prefixes.getSize()) {
+            prefixes.ensureSize(Math.max(MIN_TABLE_LENGTH, 4L * offset));
+            clearTable();
             for (int oldOffset = 0; oldOffset < offset; oldOffset++) {
-                insertEntry(oldOffset);
+                insertEntry(oldOffset, (int) prefixes.getLong(2L * oldOffset));
             }
         }
-        prefixes[offset] = getPrefix(leadingWord);
-        insertEntry(offset);
+        prefixes.setLong(2L * offset, getPrefix(leadingWord));
+        insertEntry(offset, (int) getPrefix(leadingWord));
         if (offset + 1 == GENERATION_SIZE) {
             storeGeneration();
         }
@@ -125,7 +130,7 @@ final class IdIndex {
     }
 
     private int findRecentPosition(EventId id, Match match) {
-        int position = probeTable(currentTable, generationStart, id, match);
+        int position = currentTable.getSize() == 0 ? -1 : probeTable(null, generationStart, id, match);
         for (int start = generationStart - GENERATION_SIZE; position < 0 && start >= 0; start -= GENERATION_SIZE) {
             int[] table = fullTables.peek(roomNumber, start);
             if (table == null) {
@@ -228,48 +233,58 @@ final class IdIndex {
         return position[0];
     }
 
-    private int probeTable(int[] table, int startPosition, EventId id, Match match) {
+    /** A null {@code fullTable} stands for {@link #currentTable}. */
+    private int probeTable(int @Nullable [] fullTable, int startPosition, EventId id, Match match) {
         int fingerprint = getFingerprint(id);
-        int mask = table.length - 1;
-        for (int slot = fingerprint & mask; table[slot] != 0; slot = (slot + 1) & mask) {
-            int position = startPosition + (table[slot] & OFFSET_MASK) - 1;
-            if ((table[slot] ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id, match)) {
+        int mask = (fullTable != null ? fullTable.length : (int) currentTable.getSize()) - 1;
+        for (int slot = fingerprint & mask; ; slot = (slot + 1) & mask) {
+            int entry = fullTable != null ? fullTable[slot] : currentTable.getInt(slot);
+            if (entry == 0) {
+                return -1;
+            }
+            int position = startPosition + (entry & OFFSET_MASK) - 1;
+            if ((entry ^ fingerprint) >>> OFFSET_BITS == 0 && hasId(position, id, match)) {
                 return position;
             }
         }
-        return -1;
     }
 
-    private void insertEntry(int offset) {
-        int[] table = currentTable;
-        int fingerprint = (int) prefixes[offset];
-        int mask = table.length - 1;
+    private void insertEntry(int offset, int fingerprint) {
+        int mask = (int) currentTable.getSize() - 1;
         int slot = fingerprint & mask;
-        while (table[slot] != 0) {
+        while (currentTable.getInt(slot) != 0) {
             slot = (slot + 1) & mask;
         }
-        table[slot] = (fingerprint & ~OFFSET_MASK) | (offset + 1);
+        currentTable.setInt(slot, (fingerprint & ~OFFSET_MASK) | (offset + 1));
+    }
+
+    private void clearTable() {
+        currentTable.fillZeros();
+        currentTable.ensureSize(prefixes.getSize());
     }
 
     private void storeGeneration() {
         int[] byteCounts = new int[BUCKET_COUNT];
-        for (long prefix : prefixes) {
-            byteCounts[(int) (prefix >>> Integer.SIZE)] += ENTRY_BYTES;
+        int[] halves = prefixes.toArray();
+        for (int offset = 0; offset < GENERATION_SIZE; offset++) {
+            byteCounts[halves[2 * offset]] += ENTRY_BYTES;
         }
         byte[][] values = new byte[BUCKET_COUNT][];
         Arrays.setAll(values, bucket -> new byte[byteCounts[bucket]]);
         for (int offset = GENERATION_SIZE - 1; offset >= 0; offset--) {
-            int bucket = (int) (prefixes[offset] >>> Integer.SIZE);
+            int bucket = halves[2 * offset];
             byteCounts[bucket] -= ENTRY_BYTES;
             ByteWriter.putLong(
-                    values[bucket], byteCounts[bucket], prefixes[offset] << Integer.SIZE | (generationStart + offset));
+                    values[bucket],
+                    byteCounts[bucket],
+                    (long) halves[2 * offset + 1] << Integer.SIZE | (generationStart + offset));
         }
         for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
             store.put(Table.ID_INDEX.createKey(roomNumber, bucket, generationStart), values[bucket]);
         }
 
-        fullTables.put(roomNumber, generationStart, currentTable);
-        currentTable = new int[currentTable.length];
+        fullTables.put(roomNumber, generationStart, currentTable.toArray());
+        clearTable();
         generationStart += GENERATION_SIZE;
         for (int index = 0; index < SPLITS_PER_GENERATION; index++) {
             splitBucket((generationStart / GENERATION_SIZE * SPLITS_PER_GENERATION + index) % BUCKET_COUNT);

@@ -56,7 +56,7 @@ public final class Room {
         byte[] structuredEnd = store.get(Table.STRUCTURED_ENDS.createKey(number));
         structuredEndPosition = structuredEnd == null ? log.getLength() : ByteReader.getInt(structuredEnd, 0);
         int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
-        idIndex = new IdIndex(store, number, log, registry.caches.idTables(), checkpoint);
+        idIndex = new IdIndex(store, number, log, registry.caches, checkpoint);
         for (int position = checkpoint; position < log.getLength(); position++) {
             StoredEvent event = log.getEvent(position);
             chains.replayRow(event, log);

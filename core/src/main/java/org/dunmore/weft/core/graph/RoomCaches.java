@@ -8,6 +8,7 @@ import org.dunmore.weft.core.state.StateCaches;
 /**
  * The caches and buffers that all rooms share, which bound the heap that history takes.
  *
+ * @param tails the tail of each {@link EventLog}, at position 0
  * @param rows single rows at the ends of chains, which later events cite
  * @param textBlocks decompressed blocks of {@link TextStore}, by position
  * @param textPages the parts of those that were read
@@ -15,7 +16,9 @@ import org.dunmore.weft.core.state.StateCaches;
  * @param pasts the causal pasts of state events, as the highest sequence of each branch
  */
 record RoomCaches(
+        PageCache pages,
         SegmentCache segments,
+        SizedCache<Segment> tails,
         SizedCache<byte[]> rows,
         SizedCache<byte[]> textBlocks,
         SizedCache<byte[]> textPages,
@@ -24,6 +27,9 @@ record RoomCaches(
         StateCaches state,
         RowWriter rowWriter,
         ByteWriter blockBuffer) {
+    /** Holds the buffer of the largest segment. */
+    private static final int MIN_TAIL_BYTES = 2 << 20;
+
     private static final int ROW_BYTES = 2 << 20;
     private static final int TEXT_PAGE_BYTES = 768 << 10;
     private static final int ID_TABLE_BYTES = 4 << 20;
@@ -32,7 +38,11 @@ record RoomCaches(
 
     RoomCaches(PageCache pages) {
         this(
+                pages,
                 new SegmentCache(),
+                new SizedCache<>(
+                        Math.max(MIN_TAIL_BYTES, pages.getMaxBytes() / 2),
+                        tail -> 2 * ENTRY_OVERHEAD_BYTES + tail.getRetainedBytes()),
                 new SizedCache<>(ROW_BYTES, row -> ENTRY_OVERHEAD_BYTES + row.length),
                 new SizedCache<>(TextStore.MAX_BLOCK_BYTES, block -> block.length),
                 new SizedCache<>(TEXT_PAGE_BYTES, page -> ENTRY_OVERHEAD_BYTES + page.length),

@@ -9,8 +9,10 @@ import org.dunmore.weft.core.codec.Compression;
 final class Segment {
     static final int ROW_COUNT = 256;
 
+    private static final int MIN_ROW_CAPACITY = 16;
+
     final ByteWriter data;
-    final int[] rowOffsets = new int[ROW_COUNT];
+    int[] rowOffsets;
     int rowCount;
 
     /** Whether a {@link StoredEvent} may refer to {@link #data}. */
@@ -20,6 +22,7 @@ final class Segment {
 
     Segment(int initialCapacity) {
         startOffset = 0;
+        rowOffsets = new int[MIN_ROW_CAPACITY];
         data = new ByteWriter(initialCapacity);
     }
 
@@ -27,6 +30,7 @@ final class Segment {
     private Segment(byte[] bytes, int startOffset) {
         data = ByteWriter.wrap(bytes);
         this.startOffset = startOffset;
+        rowOffsets = new int[ROW_COUNT];
         indexRows(startOffset);
     }
 
@@ -60,7 +64,7 @@ final class Segment {
 
     void appendRow(ByteWriter row) {
         data.writeVarint(row.size());
-        rowOffsets[rowCount++] = data.size();
+        addOffset(data.size());
         data.writeBytes(row.getBuffer(), 0, row.size());
     }
 
@@ -74,11 +78,18 @@ final class Segment {
     private void indexRows(int start) {
         ByteReader reader = new ByteReader(data.getBuffer(), start, data.size());
         while (reader.getRemaining() > 0) {
-            rowOffsets[rowCount++] = reader.skip(reader.readVarint());
+            addOffset(reader.skip(reader.readVarint()));
         }
     }
 
+    private void addOffset(int offset) {
+        if (rowCount == rowOffsets.length) {
+            rowOffsets = Arrays.copyOf(rowOffsets, Math.min(2 * rowCount, ROW_COUNT));
+        }
+        rowOffsets[rowCount++] = offset;
+    }
+
     int getRetainedBytes() {
-        return data.getBuffer().length + ROW_COUNT * Integer.BYTES;
+        return data.getBuffer().length + rowOffsets.length * Integer.BYTES;
     }
 }
