@@ -164,7 +164,7 @@ public final class RoomRecovery implements RecoveryGate {
                         .containsAll(context.settings().seeds());
         completeness = new RoomCompleteness(context.rooms());
         transactions = new TransactionBackup(context);
-        longestRoundTrip = new LongestRoundTrip(context.store());
+        longestRoundTrip = new LongestRoundTrip(context);
         lister = new RoomLister(context);
         alarm = new Alarm(scheduler, this::updateRecovery);
         sweep = new DirectorySweep(context, this, completeness, uncomparedPeers, network);
