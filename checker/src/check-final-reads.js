@@ -6,6 +6,7 @@ import { REDACTION } from "./event-types.js";
 import { computeDigest, formatId } from "./identifiers.js";
 import { readJsonLines } from "./json-lines.js";
 import { isShowable } from "./room.js";
+import { findMergedLevels } from "./served-levels.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
 /** @typedef {import("./replica.js").Replica} Replica */
@@ -65,8 +66,8 @@ function checkSummary({ report }, replica, { room, server, summary }) {
  * Decodes a history or a state, and checks the redaction and the label of each event.
  * @param {Context} context @param {Replica} replica @param {any} line @param {EventTable} table
  */
-function readFinalList(context, { moderation }, line, table) {
-  const { tableIndexes, eventIndexes } = decodeEventList(context, table, line);
+function readFinalList(context, { moderation }, line, table, isState = false) {
+  const { tableIndexes, eventIndexes } = decodeEventList(context, table, line, isState);
   // A table line has the `unsigned` of its first rendering, which can come from another group.
   const checksUnsigned = context.run.finalGroups[line.room].length === 1;
   for (const tableIndex of tableIndexes) {
@@ -96,7 +97,7 @@ function readFinalList(context, { moderation }, line, table) {
       );
     }
   }
-  return eventIndexes;
+  return { tableIndexes, eventIndexes };
 }
 
 /** @param {Context} context @param {Replica} replica @param {any} line @param {EventTable} table */
@@ -109,7 +110,13 @@ function checkState(context, replica, line, table) {
       { room: line.room, server: line.server, event_id: formatId(id) },
       message,
     );
-  for (const index of readFinalList(context, replica, line, table).filter((index) => index >= 0)) {
+  const { tableIndexes, eventIndexes } = readFinalList(context, replica, line, table, true);
+  const merged = findMergedLevels(replica.room.stateGraph, replica.frontier);
+  if (merged) {
+    missingIds.delete(merged.replaced.id);
+    if (!tableIndexes.some((index) => table.renderings[index].line?.id === merged.id)) missingIds.add(merged.id);
+  }
+  for (const index of eventIndexes.filter((index) => index >= 0)) {
     const { id, type, stateKey } = replica.room.events[index];
     if (!missingIds.delete(id)) addViolation(id, `/state has this (${type}, ${stateKey}), unlike the resolved state`);
   }
@@ -119,7 +126,7 @@ function checkState(context, replica, line, table) {
 /** @param {Context} context @param {Replica} replica @param {any} line @param {EventTable} table */
 function checkHistory(context, replica, line, table) {
   const { room, moderation } = replica;
-  const actual = readFinalList(context, replica, line, table).filter((index) => {
+  const actual = readFinalList(context, replica, line, table).eventIndexes.filter((index) => {
     const event = room.events[index];
     if (index < 0 || !moderation.isHidden(event)) return true;
     const location = { room: line.room, server: line.server, event_id: formatId(event.id) };

@@ -1,10 +1,11 @@
 // Compares each event that a client received with the exported event of the same ID.
 import { isDeepStrictEqual } from "node:util";
-import { getRedactedContent, isOriginalContent } from "./client-content.js";
+import { getRedactedContent, getServedContent, isOriginalContent } from "./client-content.js";
 import { computeErasureNoticeId, getRenderedEvent, SYNTHETIC } from "./decode-renderings.js";
 import { MEMBER, REDACTION, SEAL } from "./event-types.js";
 import { computeId, formatId, parseEventId } from "./identifiers.js";
 import { isShowable } from "./room.js";
+import { findMergedLevels } from "./served-levels.js";
 
 /** @typedef {import("./check-run.js").Context} Context */
 /** @typedef {import("./room.js").RoomEvent} RoomEvent */
@@ -138,15 +139,33 @@ function isValidSynthetic({ rooms, possibleModeration }, room, { line, redaction
   );
 }
 
+/** Whether `line` is the synthetic power levels event of a final state. @param {import("./replica.js").Replica} replica @param {RenderedEvent} line */
+function isMergedLevels({ room, frontier }, line) {
+  const merged = findMergedLevels(room.stateGraph, frontier);
+  if (merged?.id !== line.id) return false;
+  const replaced = /** @type {RoomEvent} */ (room.eventsById.get(merged.replaced.id));
+  const event = { ...replaced, id: merged.id, frontierAfter: frontier };
+  return (
+    !findAlteredField(line, event, false) &&
+    isDeepStrictEqual(JSON.parse(line.contentJson), getServedContent(event, {}))
+  );
+}
+
 /**
  * Decodes `event_index_deltas`, and reports the events that the server cannot have held.
  * @param {Context} context @param {EventTable} table
  * @param {{room: number, server: number, event_index_deltas: number[], progress?: [number, number][]}} line Only a timeline has `progress`.
  * @returns {{tableIndexes: Int32Array, eventIndexes: Int32Array}} An event index is -1 for a synthetic or unknown event.
  */
-export function decodeEventList(context, table, { room, server, event_index_deltas: deltas, progress }) {
+export function decodeEventList(
+  context,
+  table,
+  { room, server, event_index_deltas: deltas, progress },
+  isState = false,
+) {
   const { run, report, rooms, finalReplicas } = context;
-  const held = finalReplicas[room].get(server)?.held;
+  const replica = finalReplicas[room].get(server);
+  const held = replica?.held;
   const lossMs = run.servers[server].diskLosses.at(-1)?.endMs;
   /** The events from this offset on came from the server's last disk. */
   const lostDiskEnd = progress && lossMs ? (progress.find(([timeMs]) => timeMs >= lossMs)?.[1] ?? Infinity) : 0;
@@ -174,7 +193,11 @@ export function decodeEventList(context, table, { room, server, event_index_delt
       );
     const mayBeLost = offset < lostDiskEnd && (run.mayLoseEventsOf(sender) || redactsLostEvent);
     if (mayBeLost && !event) lostIds.add(id);
-    if (progress && isValidSynthetic(context, room, rendering)) {
+    if (
+      progress
+        ? isValidSynthetic(context, room, rendering)
+        : isState && replica && line && isMergedLevels(replica, line)
+    ) {
       report.addCount("synthetic_deliveries");
     } else if (event && event.room !== rooms[room]) {
       report.addViolation("unknown_event", location, "shown, but belongs to another room");

@@ -4,6 +4,8 @@ import { isObject, parseValidContent } from "./content.js";
 import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";
 import { CREATE, MEMBER, POWER_LEVELS } from "./event-types.js";
 import { computeId } from "./identifiers.js";
+import { findLevel, listEntries } from "./level-entries.js";
+import { expandDelta } from "./served-levels.js";
 import { hasEmptyKey } from "./state.js";
 
 /** @typedef {import("./content.js").Content} Content */
@@ -22,6 +24,19 @@ function addCreators(event, content) {
   return { ...content, users: { ...content.users, ...Object.fromEntries(creators) } };
 }
 
+/** @param {RoomEvent} event */
+function isDelta(event) {
+  return hasEmptyKey(event, POWER_LEVELS) && event.room.stateGraph.registers !== undefined;
+}
+
+/** Returns what a client gets for the stored `content` of `event`. @param {RoomEvent} event @param {Content} content */
+export function getServedContent(event, content) {
+  return addCreators(
+    event,
+    isDelta(event) ? expandDelta(event.room.stateGraph, event.frontierAfter, content, event.id) : content,
+  );
+}
+
 /** Servers store compact JSON, so the hash identifies content that no export has. @param {RoomEvent} event @param {Content} served */
 function hasErasedHash(event, served) {
   const stored = structuredClone(served);
@@ -35,15 +50,15 @@ function hasErasedHash(event, served) {
 
 /** @param {RoomEvent} event @param {unknown} served */
 export function isOriginalContent(event, served) {
-  if (event.erasedHash !== null) return isObject(served) && hasErasedHash(event, served);
+  if (event.erasedHash !== null && !isDelta(event)) return isObject(served) && hasErasedHash(event, served);
   if (event.stateKey === null && isObject(served) && JSON.stringify(served) === event.content) return true;
-  return isDeepStrictEqual(served, addCreators(event, getContent(event)));
+  return isDeepStrictEqual(served, getServedContent(event, getContent(event)));
 }
 
 /** @param {RoomEvent} event @returns {Content} */
 export function getRedactedContent(event) {
   const names = PROPERTIES_AFTER_REDACTION.get(event.type) ?? [];
-  return addCreators(
+  return getServedContent(
     event,
     Object.fromEntries(Object.entries(getContent(event)).filter(([name]) => names.includes(name))),
   );
@@ -56,6 +71,11 @@ export function hasRedactableContent(event) {
 
 /** @param {RoomEvent} event @param {Content} sent */
 export function isSentContent(event, sent) {
+  if (isDelta(event)) {
+    return listEntries(getContent(event)).every(
+      ({ section, name, level }) => (findLevel(sent, section, name) ?? null) === level,
+    );
+  }
   if (event.type !== MEMBER) return isOriginalContent(event, addCreators(event, sent));
   // The server may add profile properties.
   const stored = getContent(event);
