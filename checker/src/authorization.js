@@ -28,7 +28,12 @@ export const REGISTER_VERSION = "org.dunmore.weft.2";
  */
 
 const LEVEL_PROPERTIES = Object.keys(PROPERTY_DEFAULTS);
-const MAX_ENTRY_COUNT = 8192;
+const MAX_LEVELS_WEIGHT = 262_144;
+
+/** @param {{name: string}} entry */
+function getWeight({ name }) {
+  return 16 + Buffer.byteLength(name);
+}
 
 /** @param {unknown} value */
 function isLevelMap(value) {
@@ -179,7 +184,7 @@ export class AuthorizationRules {
     if (SECTIONS.some((section) => content[section] !== undefined && !isObject(content[section]))) return false;
     if (listEntries(content).some(({ level }) => level !== null && !Number.isSafeInteger(level))) return false;
     if (Object.keys(content.users ?? {}).some((userId) => !isUserId(userId) || this.creators.has(userId))) return false;
-    let addedCount = 0;
+    let addedWeight = 0;
     for (const entry of listChangedEntries(content, levels)) {
       const { section, name } = entry;
       const storedLevel = findLevel(levels, section, name);
@@ -189,8 +194,11 @@ export class AuthorizationRules {
         ? mayChangeTarget(entry, sender, senderLevel, oldLevel)
         : senderLevel >= oldLevel;
       if (!mayReplace || senderLevel < entry.effectiveLevel) return false;
-      addedCount += Number(storedLevel === undefined) - Number(entry.level === null);
+      addedWeight += getWeight(entry) * (Number(storedLevel === undefined) - Number(entry.level === null));
     }
-    return addedCount <= 0 || listEntries(levels).length + addedCount <= MAX_ENTRY_COUNT;
+    return (
+      addedWeight <= 0 ||
+      listEntries(levels).reduce((sum, entry) => sum + getWeight(entry), addedWeight) <= MAX_LEVELS_WEIGHT
+    );
   }
 }

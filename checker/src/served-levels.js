@@ -1,4 +1,4 @@
-// The power levels event that clients get in a room of the register version (docs/client-api.md).
+// The power levels event that clients get in a room of the register version (docs/power-levels.md).
 import { isDeepStrictEqual } from "node:util";
 import { SYNTHETIC } from "./decode-renderings.js";
 import { POWER_LEVELS } from "./event-types.js";
@@ -16,7 +16,7 @@ export function expandDelta(graph, frontier, delta, id) {
   const others = Object.entries(delta).filter(
     ([name]) => !SECTIONS.includes(name) && !Object.hasOwn(PROPERTY_DEFAULTS, name),
   );
-  return { ...Object.fromEntries(others), ...graph.getLevels(frontier), [REVISION]: formatId(id) };
+  return { ...Object.fromEntries(others), events: {}, ...graph.getLevels(frontier), [REVISION]: formatId(id) };
 }
 
 /** The synthetic event that replaces the power levels event of the state at `frontier`, if any. @param {StateGraph} graph @param {Frontier} frontier */

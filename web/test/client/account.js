@@ -41,6 +41,7 @@ test("a logout without a connection removes the login and the history from every
   page.link.setUp(false);
   await secondTab.getByText("Account", { exact: true }).click();
   await clickButton(secondTab, "Log out");
+  await clickButton(secondTab.getByRole("dialog"), "Log out");
   await secondTab.getByText("This device has forgotten your login").waitFor();
   await page.getByLabel("User name").waitFor();
   await page.goto("about:blank");
