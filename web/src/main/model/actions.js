@@ -192,3 +192,12 @@ export function setSealed(room, scope, target, isSealed) {
 export function redactEvent(room, eventId) {
   return callApi("PUT", encodePath`/rooms/${room.id}/redact/${eventId}/${createTransactionId()}`, {});
 }
+
+/**
+ * Returns whether a new member reads nothing from before their invite. It asks the server, because the sync may lag.
+ * @param {Room} room
+ */
+export async function hidesEarlierMessages(room) {
+  const content = await fetchOptional(encodePath`/rooms/${room.id}/state/m.room.history_visibility`);
+  return ["invited", "joined"].includes(content?.history_visibility);
+}

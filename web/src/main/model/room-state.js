@@ -83,12 +83,9 @@ export class RoomState {
   /** Returns whether only invited users can read the room. */
   isPrivate() {
     return (
-      this.getContent("m.room.join_rules").join_rule === "invite" && this.getHistoryVisibility() !== "world_readable"
+      this.getContent("m.room.join_rules").join_rule === "invite" &&
+      this.getContent("m.room.history_visibility").history_visibility !== "world_readable"
     );
-  }
-
-  getHistoryVisibility() {
-    return toText(this.getContent("m.room.history_visibility").history_visibility);
   }
 
   getAlias() {

@@ -1,7 +1,7 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
 
-import { inviteUser, leaveRoom, parseUserId } from "../model/actions.js";
+import { hidesEarlierMessages, inviteUser, leaveRoom, parseUserId } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
 import { getServerName, POWER_TYPE } from "../model/events.js";
 import { createNameFilter } from "../model/folding.js";
@@ -146,11 +146,11 @@ async function confirmLeave(room) {
  * @param {Room} room
  * @param {string} userId
  */
-function confirmInvite(room, userId) {
+async function confirmInvite(room, userId) {
   const action = () => inviteUser(room, userId);
   const isDirectChat = !room.getExplicitName() && room.heroIds.length === 1;
   const isThirdUser = isDirectChat && ![ownUserId, ...room.heroIds].includes(userId);
-  if (!isThirdUser || ["invited", "joined"].includes(room.state.getHistoryVisibility())) return action();
+  if (!isThirdUser || (await hidesEarlierMessages(room))) return action();
   return showConfirmation({
     question: getText("confirmDisclosingInvite", { target: userId }),
     label: "invite",
