@@ -90,4 +90,14 @@ class DepartedReaderTest extends TwoServerRoom {
         return creator.sendEvent(
                 room, EventTypes.REDACTION, null, TestServer.toJson("{'redacts':'" + target + "','reason':'secret'}"));
     }
+
+    @Test
+    void concurrentKickLeavesOnlyTheOwnMessagesReadable() {
+        bob.sendText(room, "own");
+        carol.sendText(room, "other");
+        creator.setMembership(room, bob, "leave");
+        healServers();
+
+        assertThat(bob.readTexts(room)).containsExactly("own");
+    }
 }

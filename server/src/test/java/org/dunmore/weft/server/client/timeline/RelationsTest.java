@@ -193,4 +193,15 @@ class RelationsTest extends TwoServerRoom {
         }
         return texts;
     }
+
+    @Test
+    void pageHasTheHighestTimestampOfAnEventOutsideIt() {
+        east.wallMillis += 3_600_000;
+        EventId skewed = bob.sendText(room, "skewed");
+        west.pullFrom(east, room);
+        alice.sendText(room, "last");
+
+        assertThat(alice.get(room, "/messages?dir=b&limit=1").body().get("org.dunmore.weft.max_timestamp"))
+                .isEqualTo(alice.getEvent(room, skewed).get("origin_server_ts"));
+    }
 }
