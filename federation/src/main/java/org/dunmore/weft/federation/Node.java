@@ -260,6 +260,11 @@ public final class Node implements Protocol, RoomGateway {
         return peers.getDirectory().isCurrent(context.identity().certificate());
     }
 
+    /** Returns the servers, possibly including this one, whose key two processes have recently used. */
+    public List<String> listDuplicatedServers() {
+        return peers.getDuplicateKeys().listServerNames();
+    }
+
     /** Stores a revocation and spreads it. Throws {@link MalformedDataException} unless the root key signed it. */
     public void addRevocation(Revocation revocation) {
         peers.getDirectory().addRevocation(revocation);

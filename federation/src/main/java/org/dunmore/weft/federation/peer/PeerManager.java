@@ -65,6 +65,7 @@ public final class PeerManager {
     private final Directory directory;
     private final SiteMap sites;
     private final ConnectionAdmission admission;
+    private final DuplicateKeys duplicateKeys;
     private final DirectoryGossip gossip;
     private final Heartbeats heartbeats;
     private final Dialer dialer;
@@ -87,6 +88,7 @@ public final class PeerManager {
         directory = new Directory(context, new DirectoryListener());
         sites = new SiteMap(context.getServerName());
         admission = new ConnectionAdmission(context, directory);
+        duplicateKeys = new DuplicateKeys(context);
         gossip = new DirectoryGossip(context, directory, connections.values());
         heartbeats = new Heartbeats(context, sites, connections.values());
         uplink = new UplinkMonitor(directory.getPeers(), listener::getLastBulkMillis);
@@ -112,6 +114,10 @@ public final class PeerManager {
 
     public Directory getDirectory() {
         return directory;
+    }
+
+    public DuplicateKeys getDuplicateKeys() {
+        return duplicateKeys;
     }
 
     public SiteMap getSites() {
@@ -268,7 +274,12 @@ public final class PeerManager {
         return cost;
     }
 
-    private static long handleHello(Connection connection, Hello hello) {
+    private long handleHello(Connection connection, Hello hello) {
+        Hello.Run sentRun = duplicateKeys.describeRun(connection.getPeer());
+        duplicateKeys.handleRun(connection.getPeer(), hello.run());
+        if (!sentRun.equals(duplicateKeys.describeRun(connection.getPeer()))) {
+            sendHello(connection);
+        }
         connection.features = Set.copyOf(hello.features());
         connection.getPeer().reportedSiteName = hello.siteName();
         connection.getPeer().releaseKnown = true;
@@ -287,7 +298,7 @@ public final class PeerManager {
 
     private void sendHello(Connection connection) {
         connection.sendMessage(
-                new Hello(Protocol.FEATURES, context.settings().site().isEmpty() ? sites.getOwnSiteName() : ""));
+                new Hello(Protocol.FEATURES, context.settings().site().isEmpty() ? sites.getOwnSiteName() : "", duplicateKeys.describeRun(connection.getPeer())));
     }
 
     /** Returns whether the first dial of a seed has neither completed nor failed. */

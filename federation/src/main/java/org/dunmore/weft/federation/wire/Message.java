@@ -24,7 +24,21 @@ public sealed interface Message {
      * @param features the optional protocol features that the sender implements
      * @param siteName the name of a server that identifies the sender's site; empty if the sender has a site label
      */
-    record Hello(List<String> features, String siteName) implements Message {
+    record Hello(List<String> features, String siteName, Run run) implements Message {
+        /**
+         * The sender's process.
+         *
+         * @param id differs after each start; 0 from a release that names no run
+         * @param isRecipientDuplicated whether the sender has recently met two processes with the recipient's key
+         */
+        public record Run(int id, boolean isRecipientDuplicated) {
+            public static final Run UNNAMED = new Run(0, false);
+        }
+
+        public Hello(List<String> features, String siteName) {
+            this(features, siteName, Run.UNNAMED);
+        }
+
         public static final int MAX_FEATURES = 256;
     }
 

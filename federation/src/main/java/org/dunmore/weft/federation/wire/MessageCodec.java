@@ -66,10 +66,12 @@ public final class MessageCodec {
     public static byte[] encode(Message message) {
         ByteWriter out = new ByteWriter(message instanceof PackChunk chunk ? chunk.bytes().length + 20 : 64);
         switch (message) {
-            case Hello m ->
-                out.writeByte(0)
-                        .writeList(m.features(), (name, w) -> w.writeString(name))
-                        .writeString(m.siteName());
+            case Hello m -> {
+                out.writeByte(0).writeList(m.features(), (name, w) -> w.writeString(name)).writeString(m.siteName());
+                if (m.run().id() != 0) {
+                    out.writeInt(m.run().id()).writeBoolean(m.run().isRecipientDuplicated());
+                }
+            }
             case Unknown m -> out.writeByte(m.type());
             case Ping _ -> out.writeByte(1);
             case Pong m -> out.writeByte(2).writeBoolean(m.immediate());
@@ -213,7 +215,7 @@ public final class MessageCodec {
                                 Hello.MAX_FEATURES,
                                 "feature count",
                                 r -> r.readString(Identifiers.MAX_BYTES, "feature name")),
-                        in.readString(Identifiers.MAX_BYTES, "site name"));
+                        in.readString(Identifiers.MAX_BYTES, "site name"), readRun(in));
             case 1 -> new Ping();
             case 2 -> new Pong(in.readBoolean());
             case 3 -> new DirectoryDigest(in.readLong(), in.getRemaining() > 0 ? in.readVarint() : 0);
@@ -340,6 +342,11 @@ public final class MessageCodec {
             case 114 -> new Message.InviteDecline(RoomId.read(in), Decline.read(in));
             default -> new Unknown(type);
         };
+    }
+
+    private static Hello.Run readRun(ByteReader in) {
+        int id = in.getRemaining() > Integer.BYTES ? in.readInt() : 0;
+        return id == 0 ? Hello.Run.UNNAMED : new Hello.Run(id, in.readBoolean());
     }
 
     private static ByteWriter writeHeader(int type, RoomMessage message, ByteWriter out) {
