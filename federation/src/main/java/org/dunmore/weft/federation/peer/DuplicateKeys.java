@@ -58,7 +58,10 @@ public final class DuplicateKeys {
 
     private void addReport(String serverName, String observerName) {
         if (!isReported(serverName)) {
-            LOG.warn("Another process uses the key of {}: {} has alternating connections with two. Stop one of them", serverName, observerName);
+            LOG.warn(
+                    "Another process uses the key of {}: {} has alternating connections with two. Stop one of them",
+                    serverName,
+                    observerName);
         }
         reportEndsByServerName.put(serverName, context.scheduler().getNow() + REPORT_LIFETIME_MILLIS);
     }

@@ -297,8 +297,10 @@ public final class PeerManager {
     }
 
     private void sendHello(Connection connection) {
-        connection.sendMessage(
-                new Hello(Protocol.FEATURES, context.settings().site().isEmpty() ? sites.getOwnSiteName() : "", duplicateKeys.describeRun(connection.getPeer())));
+        connection.sendMessage(new Hello(
+                Protocol.FEATURES,
+                context.settings().site().isEmpty() ? sites.getOwnSiteName() : "",
+                duplicateKeys.describeRun(connection.getPeer())));
     }
 
     /** Returns whether the first dial of a seed has neither completed nor failed. */

@@ -67,7 +67,9 @@ public final class MessageCodec {
         ByteWriter out = new ByteWriter(message instanceof PackChunk chunk ? chunk.bytes().length + 20 : 64);
         switch (message) {
             case Hello m -> {
-                out.writeByte(0).writeList(m.features(), (name, w) -> w.writeString(name)).writeString(m.siteName());
+                out.writeByte(0)
+                        .writeList(m.features(), (name, w) -> w.writeString(name))
+                        .writeString(m.siteName());
                 if (m.run().id() != 0) {
                     out.writeInt(m.run().id()).writeBoolean(m.run().isRecipientDuplicated());
                 }
@@ -215,7 +217,8 @@ public final class MessageCodec {
                                 Hello.MAX_FEATURES,
                                 "feature count",
                                 r -> r.readString(Identifiers.MAX_BYTES, "feature name")),
-                        in.readString(Identifiers.MAX_BYTES, "site name"), readRun(in));
+                        in.readString(Identifiers.MAX_BYTES, "site name"),
+                        readRun(in));
             case 1 -> new Ping();
             case 2 -> new Pong(in.readBoolean());
             case 3 -> new DirectoryDigest(in.readLong(), in.getRemaining() > 0 ? in.readVarint() : 0);

@@ -39,7 +39,8 @@ final class StatusSummary {
                     "The key of generation {} is revoked or replaced, so peers refuse this server.",
                     status.generation());
         }
-        status.duplicatedServers().forEach(name -> addLine("bad", "Two processes use the key of {}. Stop one of them.", name));
+        status.duplicatedServers()
+                .forEach(name -> addLine("bad", "Two processes use the key of {}. Stop one of them.", name));
         long throttledCount = status.throttles().stream()
                 .map(ThrottleRow::serverName)
                 .distinct()

@@ -86,7 +86,10 @@ final class DoctorCommand implements Callable<Integer> {
                                 + " is revoked or replaced, so peers refuse this server; create a new one with \"weft key request\"");
             }
             for (String name : Objects.requireNonNullElse(status.duplicatedServers(), List.<String>of())) {
-                printFinding(Level.WARNING, "certificate", "another process uses the key of " + name + ", as on a cloned machine; stop one of the two");
+                printFinding(
+                        Level.WARNING,
+                        "certificate",
+                        "another process uses the key of " + name + ", as on a cloned machine; stop one of the two");
             }
             checkDisk(status);
             checkDamage(status);

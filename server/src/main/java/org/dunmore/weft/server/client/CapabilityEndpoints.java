@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -21,7 +20,6 @@ import tools.jackson.databind.node.ObjectNode;
 /** Tells clients what this server offers, and that encryption and push are not part of it. */
 final class CapabilityEndpoints {
     private static final int LATEST_MINOR_VERSION = 12;
-    private static final Pattern HOST_PATTERN = Pattern.compile("[A-Za-z0-9.:\\[\\]_-]{1,255}");
 
     private CapabilityEndpoints() {}
 
@@ -69,14 +67,10 @@ final class CapabilityEndpoints {
     }
 
     private static Response getDiscoveryInformation(ServerContext context, Request request) {
-        String host = request.findHeader("host");
-        if (host == null || !HOST_PATTERN.matcher(host).matches()) {
-            throw MatrixException.createInvalidParameterError("the Host header is missing or malformed");
-        }
-        boolean isSecure =
-                context.config().client().tls() != null || "https".equals(request.findHeader("x-forwarded-proto"));
         ObjectNode information = JsonFields.createObject();
-        information.putObject("m.homeserver").put("base_url", (isSecure ? "https://" : "http://") + host);
+        information
+                .putObject("m.homeserver")
+                .put("base_url", PublicUrl.getUrl(context.config().client(), request));
         information.putObject("io.element.e2ee").put("default", false).put("force_disable", true);
         return Response.fromJson(information);
     }

@@ -106,6 +106,7 @@ public record ServerConfig(
      * The {@code [client]} table.
      *
      * @param trustedProxies the peers whose {@code X-Forwarded-For} header names the client's address
+     * @param publicUrl empty to derive it from each request
      * @param tls null for plain HTTP
      */
     public record Client(
@@ -113,6 +114,7 @@ public record ServerConfig(
             Registration registration,
             boolean rateLimit,
             Set<InetAddress> trustedProxies,
+            String publicUrl,
             RoomVersion defaultRoomVersion,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
@@ -124,12 +126,22 @@ public record ServerConfig(
                     table.getEnum("registration", Registration.CLOSED),
                     table.getBoolean("rate_limit", true),
                     table.getIpAddresses("trusted_proxies"),
+                    readPublicUrl(table),
                     readRoomVersion(table),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),
                                     table.getRequiredPath("tls_key_file"))
                             : null);
+        }
+
+        private static String readPublicUrl(TomlTable table) {
+            String url = table.getString("public_url", "");
+            if (!url.isEmpty() && !url.matches("https?://[^\\s/?#@]+(/[^\\s?#]*)?")) {
+                throw table.createError(
+                        "public_url", "expected a URL such as \"https://chat.example.org\", found \"" + url + "\"");
+            }
+            return url.replaceFirst("/+$", "");
         }
 
         private static RoomVersion readRoomVersion(TomlTable table) {

@@ -118,6 +118,10 @@ public final class Request {
         return Boolean.parseBoolean(value);
     }
 
+    public InetAddress getRemoteAddress() {
+        return remoteAddress;
+    }
+
     public @Nullable String findHeader(String name) {
         return headers.get(name);
     }

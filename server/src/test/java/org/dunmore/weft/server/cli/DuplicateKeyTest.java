@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.cli;
 
-import java.util.Map;
-import org.dunmore.weft.server.config.HostAndPort;
-import org.dunmore.weft.server.config.ServerConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
@@ -32,7 +29,8 @@ class DuplicateKeyTest extends FederationFixture {
                 Files.copy(file, cloneConfig.resolveSibling(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
             }
         }
-        Files.writeString(cloneConfig, Files.readString(cloneConfig).replaceAll("(?m)^listen = .*", "listen = \"127.0.0.1:0\""));
+        Files.writeString(
+                cloneConfig, Files.readString(cloneConfig).replaceAll("(?m)^listen = .*", "listen = \"127.0.0.1:0\""));
         federation.startOnFreePorts("clone");
 
         for (String name : List.of("south", "north", "clone")) {
@@ -42,6 +40,10 @@ class DuplicateKeyTest extends FederationFixture {
     }
 
     private String getDuplicatedServers(String serverName) {
-        return federation.createAdminClient(serverName).get("/status").path("duplicated_servers").toString();
+        return federation
+                .createAdminClient(serverName)
+                .get("/status")
+                .path("duplicated_servers")
+                .toString();
     }
 }

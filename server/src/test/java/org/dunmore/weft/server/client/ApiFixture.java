@@ -122,6 +122,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 registration,
                 rateLimit,
                 Set.of(),
+                "",
                 RoomVersion.WEFT_1,
                 null);
         ServerConfig config =
