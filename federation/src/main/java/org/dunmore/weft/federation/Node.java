@@ -159,7 +159,7 @@ public final class Node implements Protocol, RoomGateway {
                 context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
         logHost = new LogHost(context, peers::isStorageAvailable);
         serverLog = new ServerLog(context, peers, replicator, recovery);
-        SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog::areRoomsReady);
+        SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);

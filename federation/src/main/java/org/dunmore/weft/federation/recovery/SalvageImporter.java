@@ -1,9 +1,12 @@
 package org.dunmore.weft.federation.recovery;
 
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -25,6 +28,14 @@ public final class SalvageImporter {
 
     private static final long MAX_PAUSE_MILLIS = 10_000;
 
+    /** The copies of the rooms that have no other server. */
+    public interface Archive {
+        Collection<String> listReplicaNames();
+
+        /** Returns whether the replicas that have answered have nothing more to return. */
+        boolean hasReturnedRooms();
+    }
+
     /** The last pass of a room, which began at {@code roomLength}. */
     private record Progress(SalvagePass pass, int roomLength, long nextPassMillis) {}
 
@@ -33,9 +44,7 @@ public final class SalvageImporter {
     private final RoomRecovery recovery;
     private final BooleanSupplier storageAvailable;
 
-    /** Whether the server log has returned what it can of the rooms without another server. */
-    private final BooleanSupplier archiveReturned;
-
+    private final Archive archive;
     private final Alarm alarm;
     private final SequencedSet<RoomId> unvisitedRoomIds;
     private final Map<RoomId, Progress> waitingRooms = new LinkedHashMap<>();
@@ -48,12 +57,12 @@ public final class SalvageImporter {
             Replicator replicator,
             RoomRecovery recovery,
             BooleanSupplier storageAvailable,
-            BooleanSupplier archiveReturned) {
+            Archive archive) {
         this.context = context;
         this.replicator = replicator;
         this.recovery = recovery;
         this.storageAvailable = storageAvailable;
-        this.archiveReturned = archiveReturned;
+        this.archive = archive;
         unvisitedRoomIds = new LinkedHashSet<>(SalvagedEvents.listRoomIds(context.store()));
         alarm = new Alarm(context.scheduler(), this::runSlices);
     }
@@ -64,9 +73,8 @@ public final class SalvageImporter {
             Replicator replicator,
             RoomRecovery recovery,
             BooleanSupplier storageAvailable,
-            BooleanSupplier archiveReturned) {
-        SalvageImporter importer =
-                new SalvageImporter(context, replicator, recovery, storageAvailable, archiveReturned);
+            Archive archive) {
+        SalvageImporter importer = new SalvageImporter(context, replicator, recovery, storageAvailable, archive);
         if (!importer.unvisitedRoomIds.isEmpty()) {
             recovery.setSalvageImporter(importer);
             importer.alarm.wakeNow();
@@ -119,11 +127,19 @@ public final class SalvageImporter {
             if (room.getLength() > progress.roomLength) {
                 return createPass(room.getId(), null);
             }
-            if (archiveReturned.getAsBoolean() && recovery.hasComparedHolders(room, progress.pass.namedServers)) {
+            if (isGapFinal(room, progress.pass)) {
                 return createPass(room.getId(), new EventReissuer(context, room));
             }
         }
         return null;
+    }
+
+    private boolean isGapFinal(Room room, SalvagePass pass) {
+        Set<String> holderNames = new HashSet<>(pass.namedServers);
+        if (room.getServers().getJoinedServers().size() <= 1) {
+            holderNames.addAll(archive.listReplicaNames());
+        }
+        return archive.hasReturnedRooms() && recovery.hasComparedHolders(room, holderNames);
     }
 
     private SalvagePass createPass(RoomId roomId, @Nullable EventReissuer reissuer) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.serverlog;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.serverlog.LogRecord;
 import org.dunmore.weft.core.serverlog.PreviousLogs;
 import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.RecoveryKey;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
@@ -21,6 +23,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -28,7 +31,7 @@ import org.dunmore.weft.federation.wire.LogMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps this server's log on a few peers, and merges what they hold after any start (docs/server-log.md). */
-public final class ServerLog implements ServerLogGate {
+public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     /** Lets the writes of consecutive requests share a batch. */
     private static final long CHANGE_DELAY_MILLIS = 20;
 
@@ -134,6 +137,17 @@ public final class ServerLog implements ServerLogGate {
     @Override
     public boolean areRoomsReady() {
         return !isSearching() && !awaitsAnyReplica(true) && !archive.isImporting() && !mergingInbox;
+    }
+
+    @Override
+    public Collection<String> listReplicaNames() {
+        return roster.listNames();
+    }
+
+    @Override
+    public boolean hasReturnedRooms() {
+        return areRoomsReady()
+                && replicas.values().stream().noneMatch(replica -> replica.isReturning(true) && !replica.hasFailed());
     }
 
     @Override

@@ -62,6 +62,13 @@ final class CommitMarker implements AutoCloseable {
         return ((FileTime) Files.getAttribute(directory.resolve("IDENTITY"), "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
+    /** Replaces a lost file. Without its stamp, the directory counts as a copy. */
+    static void recreateFile(Path directory, long sequenceNumber) throws IOException {
+        Files.write(
+                directory.resolve(FILE_NAME),
+                new Content(sequenceNumber, 0).encode().array());
+    }
+
     /** Makes files that this program has moved into {@code directory} not count as a copy. */
     static void renewStamp(Path directory) throws IOException {
         Content content = readContent(directory);

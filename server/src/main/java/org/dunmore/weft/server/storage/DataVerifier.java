@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.storage;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class DataVerifier {
 
     /** Returns a description of the content. Throws {@link ConfigException} or {@link StorageException}. */
     public static String verifyDirectory(Path directory, ServerIdentity identity, TrustRoot trustRoot) {
-        if (!Database.hasDatabase(directory)) {
+        if (!Database.hasDatabase(directory) && Files.notExists(directory.resolve(Mirror.DIRECTORY_NAME))) {
             throw new ConfigException(directory + " holds no Weft data");
         }
         try (Database database = Database.openForVerification(directory)) {
@@ -40,6 +41,13 @@ public final class DataVerifier {
                 new IndexVerifier(store, room).verifyIndexes();
             }
             return rooms.stream().mapToLong(Room::getLength).sum() + " events in " + rooms.size() + " rooms";
+        } catch (StorageException e) {
+            throw e.isDamage() && Files.exists(directory.resolve(CommitMarker.FILE_NAME))
+                    ? new ConfigException(
+                            e.getMessage()
+                                    + "; the server repairs that when it reads the file, at the latest in \"weft erase\"",
+                            e)
+                    : e;
         } catch (MalformedDataException e) {
             throw new ConfigException(directory + " is damaged: " + e.getMessage(), e);
         }

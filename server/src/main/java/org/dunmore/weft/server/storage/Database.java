@@ -694,7 +694,11 @@ public final class Database implements AutoCloseable {
     /** The loss is durable before the marker changes, and the marker before the version, so a crash here hides nothing. */
     private void prepareForWrites(int version, @Nullable String damage) {
         if (damage != null) {
-            LOG.error("{}. Events that reached another server will be fetched from it", damage);
+            reportDamage(new DamageReport(
+                    System.currentTimeMillis(),
+                    DamageReport.Outcome.DAMAGED,
+                    "the database",
+                    "is incomplete, because " + damage + ". The server fetches what other servers hold"));
         }
         boolean isBackup = isBackup(version);
         applyWrites(store -> {

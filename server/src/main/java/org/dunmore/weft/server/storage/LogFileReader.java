@@ -1,7 +1,10 @@
 package org.dunmore.weft.server.storage;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +21,15 @@ final class LogFileReader {
     private static final int BATCH_HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
     private LogFileReader() {}
+
+    /** Returns that of the last intact write, or 0. */
+    static long readLastSequenceNumber(List<Path> logs) throws IOException {
+        long[] sequenceNumber = {0};
+        for (Path log : logs) {
+            readRows(Files.readAllBytes(log), row -> sequenceNumber[0] = row.sequenceNumber());
+        }
+        return sequenceNumber[0];
+    }
 
     static void readRows(byte[] file, Consumer<RowVersion> visitor) {
         ByteWriter batch = new ByteWriter();

@@ -71,14 +71,11 @@ final class ManifestCheck {
     /** Throws {@link DamagedFileException} if RocksDB would drop intact, confirmed writes behind a gap in the write-ahead log. */
     private static void requireReplayableLog(Path directory, List<Path> logs, CommitMarker.@Nullable Content confirmed)
             throws IOException {
-        long[] lastIntactNumber = {0};
-        for (Path log : logs) {
-            LogFileReader.readRows(Files.readAllBytes(log), row -> lastIntactNumber[0] = row.sequenceNumber());
-        }
+        long lastIntactNumber = LogFileReader.readLastSequenceNumber(logs);
         try (EngineOptions options = new EngineOptions(!logs.isEmpty());
                 RocksDB rocks = RocksDB.openReadOnly(options.getOptions(), directory.toString())) {
             if (rocks.getLatestSequenceNumber()
-                    < Math.min(lastIntactNumber[0], confirmed == null ? Long.MAX_VALUE : confirmed.sequenceNumber())) {
+                    < Math.min(lastIntactNumber, confirmed == null ? Long.MAX_VALUE : confirmed.sequenceNumber())) {
                 throw new DamagedFileException("the write-ahead log has a gap before intact writes");
             }
         } catch (RocksDBException e) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -50,6 +51,7 @@ final class Mirror implements AutoCloseable {
     private volatile @Nullable String manifestName;
 
     private volatile @Nullable MirroredFile activeLog;
+    private final AtomicBoolean hasRepaired = new AtomicBoolean();
     private volatile boolean reduced;
     private volatile boolean mayHaveObsoleteCopies;
     private volatile boolean hasLoggedFailure;
@@ -93,6 +95,12 @@ final class Mirror implements AutoCloseable {
             Path current = Files.writeString(directory.resolve("CURRENT"), mirroredManifest + "\n");
             DurableFiles.syncPath(current);
             reportRepair("CURRENT", "was damaged or missing, and was written again");
+        }
+        String log = findNewestName(DataFile.LOG);
+        if (mirroredManifest != null && log != null && CommitMarker.readContent(directory) == null) {
+            CommitMarker.recreateFile(
+                    directory, LogFileReader.readLastSequenceNumber(DataFile.LOG.listFiles(directory)));
+            reportRepair(CommitMarker.FILE_NAME, "was damaged or missing, and was written again");
         }
         collectBacklog();
     }
@@ -189,6 +197,11 @@ final class Mirror implements AutoCloseable {
         name.ifPresent(this::copyFile);
         name.ifPresent(backlogNames::remove);
         return name.isPresent();
+    }
+
+    /** Returns whether anything was repaired since the last call. */
+    boolean pollRepairs() {
+        return hasRepaired.getAndSet(false);
     }
 
     boolean mayHaveObsoleteCopies() {
@@ -329,6 +342,7 @@ final class Mirror implements AutoCloseable {
     }
 
     private void reportRepair(String subject, String detail) {
+        hasRepaired.set(true);
         reporter.accept(new DamageReport(System.currentTimeMillis(), DamageReport.Outcome.REPAIRED, subject, detail));
     }
 

@@ -124,8 +124,10 @@ final class Scrubber implements AutoCloseable {
             try {
                 maintainMirror(database::getFreeBytes);
                 database.storeReports();
-                if (System.nanoTime() - nextPassNanos >= 0) {
+                // Damage in one file makes damage in others likely.
+                if (mirror.pollRepairs() || System.nanoTime() - nextPassNanos >= 0) {
                     runPass();
+                    mirror.pollRepairs();
                     nextPassNanos = System.nanoTime()
                             + Math.clamp(
                                     workNanos * INTERVAL_FACTOR,

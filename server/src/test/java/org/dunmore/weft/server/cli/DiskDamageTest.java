@@ -171,13 +171,17 @@ class DiskDamageTest extends FederationFixture {
         sendTexts("private", 2 * SEGMENT_ROW_COUNT);
         JsonNode expected = getSummary("north");
         waitUntil(() -> federation
-                        .createAdminClient("north")
-                        .get("/status")
-                        .at("/server_log/unarchived_rooms")
-                        .asInt()
-                == 0);
+                .createAdminClient("north")
+                .get("/status")
+                .at("/server_log/replicas/0/current")
+                .asBoolean(false));
+        federation.stopServer("south");
 
-        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
+        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT), Table.ROOM_CHUNKS.createKey());
+        alice.get("/joined_rooms");
+        // The messages behind the gap must not be sent again while their replica is unreachable.
+        Thread.sleep(2500);
+        federation.startServer("south");
 
         waitUntil(() -> getSummary("north").equals(expected));
         assertThat(listTexts(alice)).isEqualTo(sentTexts);

@@ -44,7 +44,7 @@ class MirrorTest {
             try (Database database = DiskRepair.openDatabase(damaged, RandomRows.IDENTITY)) {
                 rows.assertMatches(database, name);
                 database.getScrubber().runPass();
-                if (DataFile.findKind(name) != null || name.equals("CURRENT")) {
+                if (DataFile.findKind(name) != null || name.matches("CURRENT|CONFIRMED")) {
                     assertThat(listSubjects(database)).containsExactly(name);
                     assertThat(DataLoss.readFrom(new OverlayStore(database))).isNull();
                 }
