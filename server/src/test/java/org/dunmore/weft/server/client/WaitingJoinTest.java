@@ -46,7 +46,10 @@ class WaitingJoinTest {
         ApiFixture.runOnLoop(() -> server.gateway.joinOutcome.complete(null));
 
         joins.forEach(join -> join.join().assertError(403, "M_FORBIDDEN"));
-        assertThat(room.getCurrentState().getMembership(bo.id)).isEqualTo(Membership.LEAVE);
+        assertThat(server.gateway.getInvites(bo.id)).isEmpty();
+        // A signed decline changes no state.
+        assertThat(room.getCurrentState().getMembership(bo.id))
+                .isEqualTo(isRemoteInvite ? Membership.INVITE : Membership.LEAVE);
         bo.joinRoom(roomId).assertOk();
     }
 
