@@ -33,7 +33,10 @@ public enum FileFault {
     /** Copies a database with its mirror, as a crash leaves them. */
     public static Path copyDatabase(Path source, Path target) throws IOException {
         DataDirectories.copyFiles(source, target);
-        DataDirectories.copyFiles(source.resolve(Mirror.DIRECTORY_NAME), target.resolve(Mirror.DIRECTORY_NAME));
+        Path mirror = Files.createDirectory(target.resolve(Mirror.DIRECTORY_NAME));
+        for (Path file : listFiles(source.resolve(Mirror.DIRECTORY_NAME))) {
+            DataDirectories.copyFile(file, mirror);
+        }
         return target;
     }
 

@@ -90,6 +90,7 @@ class LogDamageTest {
         }
         Files.write(DataFile.LOG.listFiles(directory).getLast(), new byte[0]);
         Files.write(directory.resolve(CommitMarker.FILE_NAME), new byte[20]);
+        FileFault.deleteMirror(directory);
 
         assertThatThrownBy(() -> Database.openForVerification(directory).close())
                 .hasMessageContaining("CONFIRMED is damaged or missing");
