@@ -121,7 +121,8 @@ public final class Node implements Protocol, RoomGateway {
             TimeSource time,
             RandomGenerator random) {
         scheduler = new Scheduler(time, random);
-        ReplicatedStore replicatedStore = new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null);
+        ReplicatedStore replicatedStore =
+                new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null, random::nextLong);
         context = new NodeContext(
                 identity,
                 trustRoot,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -160,7 +161,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 new NodeSettings(federation.addresses(), federation.site(), federation.metered(), federation.seeds()),
                 committer.getStore(),
                 setup.time(),
-                new SplittableRandom());
+                new SplittableRandom(new SecureRandom().nextLong()));
         node.setWorkerCount(() -> pollInterval.isStarved() ? 0 : WorkerPool.THREAD_COUNT);
         if (database.wasCopied()) {
             node.getRecovery().suspectLoss();

@@ -23,6 +23,12 @@ public final class Hpke {
         return createSuite().setupBaseS(convertPublicKey(recipient), info);
     }
 
+    /** Derives the ephemeral key from {@code secretSeed}, which must be used for only one recipient and plaintext. */
+    public static HPKEContextWithEncapsulation createSender(ServerKey recipient, byte[] info, byte[] secretSeed) {
+        HPKE suite = createSuite();
+        return suite.setupBaseS(convertPublicKey(recipient), info, suite.deriveKeyPair(secretSeed));
+    }
+
     /** Throws {@link IllegalStateException} if {@code encapsulation} is not a valid ephemeral key. */
     public static HPKEContext createReceiver(SigningKey ownKey, byte[] encapsulation, byte[] info) {
         X25519PrivateKeyParameters privateKey = convertPrivateKey(ownKey);

@@ -3,7 +3,7 @@ package org.dunmore.weft.core.serverlog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
+import java.util.Arrays;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
@@ -31,14 +31,15 @@ public final class LogCipher {
     private final ServerKey signerKey;
     private final Mac idMac;
     private final Mac digestMac;
+    private final Mac nonceMac;
     private final SecretKeySpec encryptionKey;
-    private final SecureRandom random = new SecureRandom();
 
     public LogCipher(byte[] secret, ServerKey signerKey) {
         this.secret = secret;
         this.signerKey = signerKey;
         idMac = createMac(deriveKey(secret, "id"));
         digestMac = createMac(deriveKey(secret, "digest"));
+        nonceMac = createMac(deriveKey(secret, "nonce"));
         encryptionKey = new SecretKeySpec(deriveKey(secret, "encryption"), "AES");
     }
 
@@ -71,11 +72,10 @@ public final class LogCipher {
         return ByteReader.getLong(digestMac.doFinal(bytes), 0);
     }
 
-    /** Signs and encrypts {@code record}. */
+    /** Signs and encrypts {@code record}. The nonce is a keyed hash of it, so no restore can repeat one for another record. */
     byte[] sealRecord(LogRecord record, SigningKey signingKey) {
         byte[] encoded = record.encodeRecord();
-        byte[] nonce = new byte[NONCE_BYTES];
-        random.nextBytes(nonce);
+        byte[] nonce = Arrays.copyOf(nonceMac.doFinal(encoded), NONCE_BYTES);
         byte[] plaintext = new ByteWriter()
                 .writeBytes(signingKey.sign(getSignedBytes(encoded)))
                 .writeBytes(encoded)
@@ -125,7 +125,7 @@ public final class LogCipher {
                 .toByteArray();
     }
 
-    private static byte[] deriveKey(byte[] keyMaterial, String label) {
+    static byte[] deriveKey(byte[] keyMaterial, String label) {
         return createMac(keyMaterial).doFinal(label.getBytes(UTF_8));
     }
 

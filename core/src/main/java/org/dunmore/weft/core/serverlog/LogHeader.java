@@ -67,7 +67,8 @@ public record LogHeader(ServerCertificate certificate, byte[] wrappedSecret) {
     }
 
     private static byte[] wrapSecret(byte[] secret, ServerKey recoveryKey) {
-        HPKEContextWithEncapsulation sender = Hpke.createSender(recoveryKey, CONTEXT);
+        HPKEContextWithEncapsulation sender =
+                Hpke.createSender(recoveryKey, CONTEXT, LogCipher.deriveKey(secret, "wrap " + recoveryKey));
         try {
             return new ByteWriter()
                     .writeBytes(sender.getEncapsulation())

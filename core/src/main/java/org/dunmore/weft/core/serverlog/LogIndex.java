@@ -107,7 +107,7 @@ public final class LogIndex {
     /** Records that a replica holds the current version of the record {@code id}. */
     public void markCopied(RecordId id) {
         byte[] key = createKey(Table.LOG_UNCOPIED, id);
-        byte[] tablePrefix = store.get(key);
+        byte[] tablePrefix = uncopiedCounts.isEmpty() ? null : store.get(key);
         if (tablePrefix != null) {
             store.delete(key);
             addUncopiedCount(tablePrefix, -1);

@@ -48,6 +48,10 @@ public record PreviousLogs(ReplicatedStore store) {
         return secret != null;
     }
 
+    public void lockLog(long logId) {
+        store.delete(createKey(logId));
+    }
+
     public void closeLog(long logId) {
         store.put(createKey(logId), new byte[0]);
     }

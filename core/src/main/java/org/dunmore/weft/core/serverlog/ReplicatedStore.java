@@ -2,7 +2,6 @@ package org.dunmore.weft.core.serverlog;
 
 import static java.util.Objects.requireNonNull;
 
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -10,7 +9,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.ServerKey;
@@ -37,13 +38,18 @@ public final class ReplicatedStore implements KeyValueStore {
     private final ServerIdentity identity;
     private final LogCipher cipher;
     private final LogIndex index;
-    private final long writerId = new SecureRandom().nextLong();
+    private final LongSupplier random;
     private final Map<Table, Consumer<byte[]>> listeners = new EnumMap<>(Table.class);
     private final Map<Table, Conflict.Resolver> resolvers = new EnumMap<>(Table.class);
     private @Nullable ServerKey recoveryKey;
+    private @Nullable Long replacedLogId;
+    private @Nullable Long writerId;
+    private long uniqueNumberCount;
+    private boolean deferring;
 
     /** Imports the rows of {@code store} that have no record. {@code lossKnown} says that they may be outdated. */
-    public ReplicatedStore(KeyValueStore store, ServerIdentity identity, boolean lossKnown) {
+    public ReplicatedStore(KeyValueStore store, ServerIdentity identity, boolean lossKnown, LongSupplier random) {
+        this.random = random;
         this.store = store;
         this.identity = identity;
         cipher = LogCipher.fromServerKey(identity.signingKey());
@@ -52,6 +58,7 @@ public final class ReplicatedStore implements KeyValueStore {
         index = LogImport.openIndex(store, cipher, lossKnown ? versionAfterLoss : RowVersion.UPGRADED);
         if (storedLogId != null && storedLogId != cipher.getLogId() && !lossKnown) {
             new PreviousLogs(this).closeLog(storedLogId);
+            replacedLogId = storedLogId;
         }
         new ImportedCredentials(this).addListeners();
     }
@@ -74,6 +81,42 @@ public final class ReplicatedStore implements KeyValueStore {
     public boolean hasDeletion(byte[] key) {
         LogIndex.Entry entry = index.findEntry(key);
         return entry != null && entry.isDeletion();
+    }
+
+    /** Runs {@code writes}, which are frequent and cheap to lose, and so may reach a replica at another site late. */
+    public void runDeferrableWrites(Runnable writes) {
+        deferring = true;
+        try {
+            writes.run();
+        } finally {
+            deferring = false;
+        }
+    }
+
+    /** Returns whether the current write is one of {@link #runDeferrableWrites}. */
+    public boolean isWriteDeferrable() {
+        return deferring;
+    }
+
+    /** Returns an unpredictable number that is not 0, and that no other run of this server has returned. */
+    public long createUniqueNumber() {
+        return cipher.computeDigest(new ByteWriter()
+                        .writeLong(getWriterId())
+                        .writeLong(uniqueNumberCount++)
+                        .toByteArray())
+                | 1;
+    }
+
+    private long getWriterId() {
+        if (writerId == null) {
+            writerId = random.getAsLong();
+        }
+        return writerId;
+    }
+
+    /** Returns the log that this start has closed, because the server has a new key and no known loss. */
+    public @Nullable Long findReplacedLogId() {
+        return replacedLogId;
     }
 
     public LogIndex getIndex() {
@@ -153,7 +196,7 @@ public final class ReplicatedStore implements KeyValueStore {
                 : resolvers.getOrDefault(table, Conflict::preferred).resolveConflict(conflict);
         RowVersion version = local.version().isImported() && returned.version().isImported()
                 ? local.version().incrementImportRank()
-                : local.version().createSuccessor(returned.version(), writerId);
+                : local.version().createSuccessor(returned.version(), getWriterId());
         applyRecord(new LogRecord(local.key(), version, value), authored);
     }
 
@@ -180,7 +223,8 @@ public final class ReplicatedStore implements KeyValueStore {
         }
         LogIndex.Entry entry = index.findEntry(key);
         RowVersion replaced = entry == null ? RowVersion.SALVAGED : entry.version();
-        LogRecord record = new LogRecord(key, isChunk ? replaced : replaced.createSuccessor(replaced, writerId), value);
+        LogRecord record =
+                new LogRecord(key, isChunk ? replaced : replaced.createSuccessor(replaced, getWriterId()), value);
         if (record.getRowBytes() > LogRecord.MAX_ROW_BYTES) {
             throw new IllegalArgumentException("row of " + findReplicatedTable(key) + " has " + record.getRowBytes()
                     + " bytes; the limit is " + LogRecord.MAX_ROW_BYTES);

@@ -77,7 +77,7 @@ class ReplicatedStoreTest {
         MemoryStore data = new MemoryStore();
         putRow(data, 0, "backup");
         putRow(data, 1, "backup");
-        ReplicatedStore restored = new ReplicatedStore(data.copy(), IDENTITY, true);
+        ReplicatedStore restored = new ReplicatedStore(data.copy(), IDENTITY, true, new Random()::nextLong);
         putRow(data, 0, "before the upgrade");
         ReplicatedStore upgraded = openStore(data);
         upgraded.delete(TABLE.createKey(1));
@@ -113,7 +113,7 @@ class ReplicatedStoreTest {
         putRow(rebuilt, 1, "outdated");
         putRow(rebuilt, 2, "deleted");
 
-        records.forEach(new ReplicatedStore(rebuilt, IDENTITY, true)::mergeRecord);
+        records.forEach(new ReplicatedStore(rebuilt, IDENTITY, true, new Random()::nextLong)::mergeRecord);
 
         assertThat(readRows(rebuilt)).isEqualTo(Map.of(0, "current", 1, "current"));
     }
@@ -128,7 +128,7 @@ class ReplicatedStoreTest {
 
         LogInbox.copyRecords(disk, nextIdentity.signingKey(), writes -> writes.accept(first));
         LogInbox.copyRecords(first, nextIdentity.signingKey(), writes -> writes.accept(second));
-        LogInbox.mergeRecords(new ReplicatedStore(second, nextIdentity, true));
+        LogInbox.mergeRecords(new ReplicatedStore(second, nextIdentity, true, new Random()::nextLong));
 
         assertThat(readRows(second)).isEqualTo(Map.of(0, "replaced data"));
     }
@@ -192,7 +192,7 @@ class ReplicatedStoreTest {
     }
 
     private static ReplicatedStore openStore(MemoryStore source) {
-        return new ReplicatedStore(source, IDENTITY, false);
+        return new ReplicatedStore(source, IDENTITY, false, new Random()::nextLong);
     }
 
     private static void putRow(KeyValueStore target, int number, String value) {

@@ -116,6 +116,7 @@ public final class RoomRecovery implements RecoveryGate {
 
     private @Nullable DataLoss dataLoss;
     private @Nullable SalvageImporter salvageImporter;
+    private BooleanSupplier serverLogReturning = () -> false;
     private boolean recovering;
     private boolean lossSuspected;
     private boolean hasBundleComparison;
@@ -375,6 +376,11 @@ public final class RoomRecovery implements RecoveryGate {
         return lossSuspected;
     }
 
+    /** Sets the test for records of the server log that are still returning, which keep a recovery from finishing. */
+    public void setServerLogPredicate(BooleanSupplier predicate) {
+        serverLogReturning = predicate;
+    }
+
     /** Returns whether clients wait, and no peer has sent its list since the start. */
     public boolean awaitsFirstList() {
         return waiting && !hasAnyList();
@@ -532,6 +538,7 @@ public final class RoomRecovery implements RecoveryGate {
     private void finishIfComplete() {
         if (recovering
                 && completeness.getIncompleteCount() == 0
+                && !serverLogReturning.getAsBoolean()
                 && !awaitsRoomComparison()
                 && !awaitsPeerComparison()) {
             LOG.info(

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.LogMessage;
@@ -46,14 +47,14 @@ final class HostedLog {
     }
 
     /** Returns the logs in {@code store} in ascending order of their numbers. */
-    static List<HostedLog> loadLogs(KeyValueStore store) {
+    static List<HostedLog> loadLogs(ReplicatedStore store) {
         List<HostedLog> logs = new ArrayList<>();
         store.scanPrefix(Table.HOSTED_LOGS.createKey(TOTALS), (key, value) -> {
             ByteReader reader = new ByteReader(value);
             HostedLog log =
                     new HostedLog(store, Table.getKeyPart(key, 1), reader.readTrustedString(), reader.readLong());
             log.byteCount = reader.readVarlong();
-            log.revision = Revisions.drawRevision();
+            log.revision = store.createUniqueNumber();
             return logs.add(log);
         });
         return logs;

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.serverlog;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,12 +13,19 @@ import org.dunmore.weft.core.serverlog.RecoveryKey;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The logs of this server's previous keys that replicas have shown in this run, and the operator's commands on them. */
 public final class LockedLogs {
     private static final Logger LOG = LoggerFactory.getLogger(LockedLogs.class);
+
+    /** The time for the peers to show that the disk on which a key was replaced is an old one. */
+    private static final long REOPEN_PERIOD_MILLIS = 30_000;
+
+    /** An unlocked log accepts records for at least this long after each start. */
+    private static final long MIN_UNLOCKED_MILLIS = 86_400_000;
 
     private record LogCopy(Peer replica, long logId) {}
 
@@ -27,14 +35,16 @@ public final class LockedLogs {
     /** Each replica's own header, because an outdated one names an earlier recovery key, or none. */
     private final Map<LogCopy, LogHeader> headers = new HashMap<>();
 
+    private @Nullable Long replacedLogId;
     private long unlockedMillis = Scheduler.DISTANT_PAST;
 
     LockedLogs(NodeContext context) {
         this.context = context;
         previousLogs = new PreviousLogs(context.store());
+        replacedLogId = context.store().findReplacedLogId();
     }
 
-    /** Returns the key generations whose logs await {@link #unlockLogs} or {@link #discardLogs}. */
+    /** Returns the key generations whose logs await {@link #unlockLog} or {@link #discardLogs}. */
     public List<Integer> listGenerations() {
         return streamLockedHeaders()
                 .map(header -> header.certificate().generation())
@@ -43,12 +53,14 @@ public final class LockedLogs {
                 .toList();
     }
 
-    /** Starts to merge the logs that {@code recoveryKey} opens, and returns whether there is one. */
-    public boolean unlockLogs(RecoveryKey recoveryKey) {
-        boolean unlocked = false;
-        for (LogHeader header : streamLockedHeaders().toList()) {
-            unlocked |= previousLogs.unlockLog(header, recoveryKey);
-        }
+    /**
+     * Starts to merge the newest log that {@code recoveryKey} opens, and returns whether there is one. That log says which
+     * older ones are closed, and their keys may have been stolen.
+     */
+    public boolean unlockLog(RecoveryKey recoveryKey) {
+        boolean unlocked = streamLockedHeaders()
+                .sorted(Comparator.comparingInt(header -> -header.certificate().generation()))
+                .anyMatch(header -> previousLogs.unlockLog(header, recoveryKey));
         unlockedMillis = unlocked ? context.scheduler().getNow() : unlockedMillis;
         return unlocked;
     }
@@ -56,6 +68,24 @@ public final class LockedLogs {
     /** Lets the replicas delete the locked logs unread. */
     public void discardLogs() {
         streamLockedHeaders().forEach(header -> previousLogs.closeLog(header.getLogId()));
+    }
+
+    /** Locks the log that this start has closed if the disk proves old, and closes the unlocked logs once nothing can return. */
+    void reviewLogs(long uptimeMillis, boolean lossSuspected, boolean recoveryFinished) {
+        if (replacedLogId != null && lossSuspected) {
+            previousLogs.lockLog(replacedLogId);
+        }
+        if (lossSuspected || uptimeMillis > REOPEN_PERIOD_MILLIS) {
+            replacedLogId = null;
+        }
+        if (recoveryFinished
+                && Math.min(uptimeMillis, context.scheduler().getNow() - unlockedMillis) > MIN_UNLOCKED_MILLIS) {
+            previousLogs.listUnlockedLogIds().forEach(previousLogs::closeLog);
+        }
+    }
+
+    boolean mayReopenLog() {
+        return replacedLogId != null;
     }
 
     boolean hasLockedLog() {

@@ -140,8 +140,8 @@ public final class LogHost {
     }
 
     private LogMessage.LogList listLogs(String ownerName) {
-        return new LogMessage.LogList(
-                streamLogs(ownerName).collect(Collectors.toMap(log -> log.logId, log -> log.revision)));
+        return new LogMessage.LogList(streamLogs(ownerName)
+                .collect(Collectors.toMap(log -> log.logId, log -> log.revision, (first, _) -> first, TreeMap::new)));
     }
 
     private Stream<HostedLog> streamLogs(String ownerName) {

@@ -225,7 +225,9 @@ final class LogReconciler {
                 && updates.size() < LogMessage.MAX_RECORD_COUNT) {
             updates.add(new LogMessage.Update(obsoleteIds.removeFirst(), 0, new byte[0]));
         }
-        return updates.isEmpty() ? null : new LogMessage.Write(getLogId(), revision, Revisions.drawRevision(), updates);
+        return updates.isEmpty()
+                ? null
+                : new LogMessage.Write(getLogId(), revision, store.createUniqueNumber(), updates);
     }
 
     /** Takes the revision that the replica has reported after {@code write}, which it may not have received or applied. */

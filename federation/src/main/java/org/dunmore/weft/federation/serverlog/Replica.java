@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.serverlog;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +47,7 @@ final class Replica {
     /** What a replica needs from the log. */
     interface Owner {
         /** Returns whether {@code record} changed a row. */
-        boolean mergeRecord(LogRecord record);
+        boolean mergeRecord(Peer source, LogRecord record);
 
         /** Returns false while another replica is probably delivering the same records. */
         boolean mayFetch(Peer source);
@@ -54,7 +55,7 @@ final class Replica {
         /** Returns whether every deleted record has its replacement in the log. */
         boolean mayDelete();
 
-        /** Returns whether the selected replicas hold all that this server held at {@code millis}. */
+        /** Returns whether the selected replicas that work hold all that this server held at {@code millis}. */
         boolean isReplicatedSince(long millis);
 
         void wakeAt(long millis);
@@ -145,16 +146,14 @@ final class Replica {
         return syncedMillis;
     }
 
-    /** Returns whether the peer held a log at its first contact in this run, and all rows of it have been merged. */
-    boolean hasReturnedRows() {
-        return heldLogAtFirstContact && rowsMerged;
+    /** Returns whether the peer held a log at its first contact in this run, and {@link #isReturning} has ended. */
+    boolean hasReturned(boolean includesChunks) {
+        return heldLogAtFirstContact && (includesChunks ? chunksMerged : rowsMerged);
     }
 
     /** Returns whether the first merge in this run is incomplete: that of the rows, or with {@code includesChunks} of everything. */
     boolean isReturning(boolean includesChunks) {
-        return heldLogAtFirstContact
-                && !(includesChunks ? chunksMerged : rowsMerged)
-                && scheduler.getNow() >= pausedUntilMillis;
+        return heldLogAtFirstContact && !hasReturned(includesChunks) && scheduler.getNow() >= pausedUntilMillis;
     }
 
     boolean hasUnfetchedRecords() {
@@ -231,6 +230,9 @@ final class Replica {
     }
 
     void handleResponse(Connection connection, LogMessage.Response response) {
+        if (scheduler.getNow() < pausedUntilMillis) {
+            return;
+        }
         try {
             if (response instanceof LogMessage.LogList list) {
                 handleLogList(connection, list);
@@ -306,7 +308,7 @@ final class Replica {
 
     private void mergeRecord(LogRecord record) {
         lastMergeMillis = scheduler.getNow();
-        if (owner.mergeRecord(record)) {
+        if (owner.mergeRecord(peer, record)) {
             lastDeliveryMillis = lastMergeMillis;
         }
     }
@@ -373,6 +375,7 @@ final class Replica {
                         || findCipher(reconciler.getLogId()) == null
                         || reconciler.isWritable() != isWritable(reconciler.getLogId()));
         return logIds.stream()
+                .sorted(Comparator.comparing(logId -> logId == ownLogId))
                 .map(this::createLogRequest)
                 .filter(Objects::nonNull)
                 .findFirst()
@@ -418,7 +421,11 @@ final class Replica {
     }
 
     private LogMessage.@Nullable Drop createDrop(long logId) {
-        return owner.isReplicatedSince(lastMergeMillis) ? new LogMessage.Drop(logId, getListedRevision(logId)) : null;
+        // A log that can no longer be opened may be the cause of a refusal.
+        boolean freesQuota = hasFailed() && findCipher(logId) == null && !lockedLogs.mayReopenLog();
+        return (freesQuota || owner.isReplicatedSince(lastMergeMillis))
+                ? new LogMessage.Drop(logId, getListedRevision(logId))
+                : null;
     }
 
     private long getWriteIntervalMillis() {

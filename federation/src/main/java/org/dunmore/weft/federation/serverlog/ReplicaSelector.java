@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.LogMessage;
 
 /** Chooses the peers that store this server's log (docs/server-log.md#replicas). */
@@ -66,10 +67,14 @@ final class ReplicaSelector {
         long timeoutMillis = incumbents.stream().anyMatch(peer -> isWorking(peer, URGENT_STALL_TIMEOUT_MILLIS))
                 ? STALL_TIMEOUT_MILLIS
                 : URGENT_STALL_TIMEOUT_MILLIS;
+        long failedDialMillis = incumbents.stream()
+                .filter(peer -> peer.isShared() && peer.isUnreachable())
+                .mapToLong(Peer::getLastFailedAttemptMillis)
+                .min()
+                .orElse(Scheduler.NEVER);
         long ownHash = directory.getPeer(context.getServerName()).getNameHash();
         List<Peer> candidates = directory.getPeers().stream()
-                .filter(peer -> isEligible(peer)
-                        && (incumbents.contains(peer) || (peer.getDistanceClass() >= 0 && !peer.isUnreachable())))
+                .filter(peer -> isEligible(peer) && (incumbents.contains(peer) || isReachable(peer, failedDialMillis)))
                 .sorted(Comparator.comparing((Peer peer) -> !isWorking(peer, timeoutMillis))
                         .thenComparing(this::isMeteredRemote)
                         .thenComparing(peer -> context.settings().metered() && peer.isShared())
@@ -99,6 +104,21 @@ final class ReplicaSelector {
         return selection;
     }
 
+    /**
+     * A substitute at another site must have been connected when the dial of an incumbent failed at {@code failedDialMillis}.
+     * Otherwise both may be beyond one cut, and the whole log would be uploaded during its heal.
+     */
+    private static boolean isReachable(Peer peer, long failedDialMillis) {
+        Connection connection = peer.getConnection();
+        return peer.getDistanceClass() >= 0
+                && !peer.isUnreachable()
+                && (!peer.isShared()
+                        || failedDialMillis == Scheduler.NEVER
+                        || (connection != null
+                                && connection.getOpenedMillis() < failedDialMillis
+                                && connection.wasHeardSince(failedDialMillis)));
+    }
+
     /** A metered link carries a log only if that has no other replica. */
     private boolean permitsRoute(Peer peer, Set<Peer> selection) {
         if (!peer.isShared()) {
@@ -123,6 +143,10 @@ final class ReplicaSelector {
 
     private boolean isWorking(Peer peer, long timeoutMillis) {
         Replica replica = replicas.get(peer);
-        return replica == null || (!replica.hasFailed() && replica.getStalledMillis() < timeoutMillis);
+        return replica == null
+                || (!replica.hasFailed()
+                        && (replica.getStalledMillis() < timeoutMillis
+                                || context.scheduler().getNow() - peer.getRecoveredMillis()
+                                        < URGENT_STALL_TIMEOUT_MILLIS));
     }
 }

@@ -7,13 +7,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Replicator;
-import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -35,8 +35,8 @@ final class RoomArchive {
     private static final int SMALL_CHUNK_BYTES = 2048;
 
     private final NodeContext context;
-    private final PeerManager peers;
-    private final RoomRecovery recovery;
+    private final BooleanSupplier storageAvailable;
+    private final Consumer<RoomId> importListener;
     private final ChunkIndex index;
     private final ChunkImporter importer;
     private final Alarm alarm;
@@ -45,10 +45,14 @@ final class RoomArchive {
     private final Set<RoomId> unarchivedRoomIds = new HashSet<>();
     private long lastRewriteMillis = Scheduler.DISTANT_PAST;
 
-    RoomArchive(NodeContext context, PeerManager peers, Replicator replicator, RoomRecovery recovery) {
+    RoomArchive(
+            NodeContext context,
+            BooleanSupplier storageAvailable,
+            Replicator replicator,
+            Consumer<RoomId> importListener) {
         this.context = context;
-        this.peers = peers;
-        this.recovery = recovery;
+        this.storageAvailable = storageAvailable;
+        this.importListener = importListener;
         index = new ChunkIndex(context.store());
         importer = new ChunkImporter(context, index, replicator, this::handleImported);
         alarm = new Alarm(context.scheduler(), this::runSteps);
@@ -116,7 +120,7 @@ final class RoomArchive {
 
     /** Keeps a returned chunk that continues the archive, which saves its upload. New chunks replace any other. */
     private void handleImported(Room room, RoomChunk chunk) {
-        recovery.detectReturnedEvents(peers.getDirectory().getPeer(context.getServerName()), room.getId());
+        importListener.accept(room.getId());
         int endPosition = index.getEndPosition(room);
         if (chunk.startPosition() == endPosition
                 && chunk.matchesRoom(room)
@@ -136,7 +140,7 @@ final class RoomArchive {
         for (int step = 0; step < STEPS_PER_TASK && !isIdle(); step++) {
             if (importer.hasWork()) {
                 importer.runSlice();
-            } else if (!peers.isStorageAvailable()) {
+            } else if (!storageAvailable.getAsBoolean()) {
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
             } else if (isRewriting()) {

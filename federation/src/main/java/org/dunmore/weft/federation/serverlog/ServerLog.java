@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.serverlog;
 
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -9,10 +10,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.serverlog.LogRecord;
-import org.dunmore.weft.core.serverlog.PreviousLogs;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
@@ -35,9 +36,14 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     /** Lets the writes of consecutive requests share a batch. */
     private static final long CHANGE_DELAY_MILLIS = 20;
 
+    // Deferrable changes reach other sites after this time, or once there are this many.
+    private static final long DEFERRAL_MILLIS = 600_000;
+    private static final int MAX_DEFERRED_COUNT = 4096;
+
     private static final long BUSY_INTERVAL_MILLIS = 1000;
     private static final long IDLE_INTERVAL_MILLIS = 60_000;
     private static final long CHECK_INTERVAL_MILLIS = 86_400_000;
+    private static final long HEAL_DIAL_INTERVAL_MILLIS = 15_000;
     private static final long MAX_DIAL_INTERVAL_MILLIS = 300_000;
 
     /** For this long, one replica's unanswered fetch keeps those at other sites from requesting the same records. */
@@ -57,6 +63,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final PeerManager peers;
     private final RoomRecovery recovery;
     private final Map<Peer, Replica> replicas = new LinkedHashMap<>();
+    private final Set<RecordId> deferredIds = new HashSet<>();
+    private final Alarm deferralAlarm;
     private final ReplicaRoster roster;
     private final ReplicaSelector selector;
     private final LockedLogs lockedLogs;
@@ -66,11 +74,17 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final long startMillis;
     private final boolean startedWithoutReplicas;
     private final boolean startedEmpty;
+    private Peer lastSource;
     private boolean started;
+
+    // Whether a complete replica has returned all its rows, and also all its room chunks.
     private boolean recovered;
+    private boolean recoveredRooms;
+
     private boolean mergingInbox;
     private long firstDeliveryMillis = Scheduler.NEVER;
     private long nextSelectionMillis = Scheduler.DISTANT_PAST;
+    private long lastConnectedMillis = Scheduler.DISTANT_PAST;
     private long nextCheckMillis;
 
     public ServerLog(NodeContext context, PeerManager peers, Replicator replicator, RoomRecovery recovery) {
@@ -82,8 +96,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         roster = new ReplicaRoster(store);
         selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
         lockedLogs = new LockedLogs(context);
-        archive = new RoomArchive(context, peers, replicator, recovery);
+        archive = new RoomArchive(context, peers::isStorageAvailable, replicator, this::detectReturnedEvents);
+        lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);
+        deferralAlarm = new Alarm(scheduler, this::releaseDeferredChanges);
         startMillis = scheduler.getNow();
         nextCheckMillis = startMillis + CHECK_INTERVAL_MILLIS;
         startedWithoutReplicas = roster.listNames().isEmpty();
@@ -94,6 +110,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     public void startReplication() {
         started = true;
         store.getIndex().setChangeListener(this::handleChange);
+        recovery.setServerLogPredicate(() -> hasUnreturnedRecords() || archive.isImporting() || mergingInbox);
         archive.startArchiving();
         mergeInbox();
         alarm.wakeNow();
@@ -168,14 +185,16 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     @Override
     public boolean hasUnreturnedRecords() {
         return lockedLogs.hasLockedLog()
-                || (recovery.isLossSuspected()
+                || (!recoveredRooms
+                        && recovery.isLossSuspected()
                         && replicas.values().stream()
                                 .anyMatch(replica -> replica.isReturning(true)
-                                        && !replica.hasFailed()
-                                        && replica.getLastDeliveryMillis() != Scheduler.DISTANT_PAST));
+                                        && scheduler.getNow() - replica.getLastDeliveryMillis()
+                                                < CHECK_INTERVAL_MILLIS));
     }
 
     public void handleConnected() {
+        lastConnectedMillis = scheduler.getNow();
         wakeAfter(CHANGE_DELAY_MILLIS);
     }
 
@@ -198,6 +217,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
     }
 
+    private void detectReturnedEvents(RoomId roomId) {
+        recovery.detectReturnedEvents(lastSource, roomId);
+    }
+
     private void mergeInbox() {
         mergingInbox = LogInbox.mergeRecords(store);
         if (mergingInbox) {
@@ -206,8 +229,21 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     private void handleChange(RecordId id) {
-        replicas.values().forEach(replica -> replica.handleChange(id));
+        if (store.isWriteDeferrable()) {
+            deferredIds.add(id);
+            deferralAlarm.wakeAfter(deferredIds.size() < MAX_DEFERRED_COUNT ? DEFERRAL_MILLIS : 0);
+        }
+        for (Replica replica : replicas.values()) {
+            if (!store.isWriteDeferrable() || !replica.peer.isShared()) {
+                replica.handleChange(id);
+            }
+        }
         wakeAfter(CHANGE_DELAY_MILLIS);
+    }
+
+    private void releaseDeferredChanges() {
+        deferredIds.forEach(this::handleChange);
+        deferredIds.clear();
     }
 
     private void wakeAfter(long delayMillis) {
@@ -282,7 +318,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 .sorted(Comparator.comparingLong(Replica::getLastRequestMillis))
                 .toList()) {
             replica.advanceReplica();
-            recovered |= replica.hasReturnedRows() && roster.isComplete(replica.peer);
+            if (roster.isComplete(replica.peer)) {
+                recovered |= replica.hasReturned(false);
+                recoveredRooms |= replica.hasReturned(true);
+            }
             if (replica.hasWork()
                     && (replica.peer.isConnected() || replica.isSelected() || roster.containsPeer(replica.peer))
                     && selector.isEligible(replica.peer)) {
@@ -291,6 +330,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             }
         }
         updateRoster();
+        lockedLogs.reviewLogs(now - startMillis, recovery.isLossSuspected(), isVerified() && recoveredRooms);
         alarm.wakeAfter(busy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
     }
 
@@ -302,13 +342,6 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         Set<Peer> selection = selector.selectPeers(incumbents);
         selection.forEach(this::openReplica);
         replicas.forEach((peer, replica) -> replica.setSelected(selection.contains(peer)));
-        if (!recovery.mayLackEvents(null)
-                && scheduler.getNow() > Math.max(startMillis, lockedLogs.getUnlockedMillis()) + CHECK_INTERVAL_MILLIS
-                && recovered
-                && !hasUnreturnedRecords()) {
-            PreviousLogs previousLogs = new PreviousLogs(store);
-            previousLogs.listUnlockedLogIds().forEach(previousLogs::closeLog);
-        }
     }
 
     private void updateRoster() {
@@ -324,10 +357,14 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
     }
 
-    /** The interval between two dials of an unreachable peer is a quarter of the outage so far. */
+    /** The interval between two dials of an unreachable peer is a quarter of the outage so far, and less after a sign of a heal. */
     private void requestConnection(Peer peer) {
         long now = scheduler.getNow();
-        long intervalMillis = Math.min((now - peer.getUnreachableSinceMillis()) / 4, MAX_DIAL_INTERVAL_MILLIS);
+        long intervalMillis = Math.min(
+                (now - peer.getUnreachableSinceMillis()) / 4,
+                lastConnectedMillis > peer.getLastFailedAttemptMillis()
+                        ? HEAL_DIAL_INTERVAL_MILLIS
+                        : MAX_DIAL_INTERVAL_MILLIS);
         if (!peer.isUnreachable()) {
             peers.getPlanner()
                     .requestConnection(
@@ -350,7 +387,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     private final class ReplicaOwner implements Replica.Owner {
         @Override
-        public boolean mergeRecord(LogRecord record) {
+        public boolean mergeRecord(Peer source, LogRecord record) {
+            lastSource = source;
             if (!store.mergeRecord(record)) {
                 return false;
             }
@@ -380,8 +418,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         public boolean isReplicatedSince(long millis) {
             long requiredMillis = Math.max(millis, archive.getLastRewriteMillis());
             return mayDelete()
-                    && streamSelected().findAny().isPresent()
-                    && streamSelected().allMatch(replica -> replica.getSyncedMillis() > requiredMillis);
+                    && !lockedLogs.mayReopenLog()
+                    && streamSelected().anyMatch(replica -> replica.getSyncedMillis() > requiredMillis)
+                    && streamSelected()
+                            .allMatch(replica -> replica.getSyncedMillis() > requiredMillis || replica.hasFailed());
         }
 
         @Override

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.LogCipher;
 import org.dunmore.weft.core.serverlog.RecordId;
 
@@ -99,7 +100,11 @@ final class LogCodec {
             ByteReader in, int maxCount, String fieldName, Function<ByteReader, K> keyReader) {
         NavigableMap<K, Long> map = new TreeMap<>();
         for (int count = in.readVarint(maxCount, fieldName); count > 0; count--) {
-            map.put(keyReader.apply(in), in.readLong());
+            K key = keyReader.apply(in);
+            if (map.ceilingKey(key) != null) {
+                throw new MalformedDataException("ID " + key + " is not in ascending order");
+            }
+            map.put(key, in.readLong());
         }
         return map;
     }

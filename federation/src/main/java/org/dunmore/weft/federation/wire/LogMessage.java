@@ -2,8 +2,8 @@ package org.dunmore.weft.federation.wire;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import org.dunmore.weft.core.serverlog.RecordId;
 
 /** A message between the owner of a server log and a replica. Each request has one response. docs/server-log.md defines them. */
@@ -29,7 +29,7 @@ public sealed interface LogMessage {
     record ListLogs() implements Request {}
 
     /** The revision of each of the receiver's logs that the sender holds, by log ID. Also sent on each new connection. */
-    record LogList(Map<Long, Long> revisions) implements Response {
+    record LogList(SortedMap<Long, Long> revisions) implements Response {
         public static final int MAX_LOG_COUNT = 4;
     }
 

@@ -251,14 +251,17 @@ public final class MessageCodec {
                 new Message.InviteReceipt(
                         RoomId.read(in), EventId.read(in), readEnum(Message.InviteStatus.values(), in));
             case 59 -> new Message.InviteRedaction(readInvite(in));
-            case 60 ->
-                new Message.ErasureRequest(
-                        RoomId.read(in),
-                        EventId.read(in),
-                        in.getRemaining() > 0 ? in.readVarlong() : null,
-                        in.getRemaining() > 0
-                                ? in.readSizedBytes(MAX_ENCODED_EVENT_BYTES, "event length")
-                                : new byte[0]);
+            case 60 -> {
+                RoomId roomId = RoomId.read(in);
+                EventId eventId = EventId.read(in);
+                yield in.getRemaining() > 0
+                        ? new Message.ErasureRequest(
+                                roomId,
+                                eventId,
+                                in.readVarlong(),
+                                in.readSizedBytes(MAX_ENCODED_EVENT_BYTES, "event length"))
+                        : new Message.ErasureRequest(roomId, eventId, null, new byte[0]);
+            }
             case 61 ->
                 new Message.ErasureReceipt(
                         RoomId.read(in),

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.Decline;
@@ -14,6 +16,7 @@ import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Backlog;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
@@ -95,6 +98,18 @@ class MessageCodecTest {
             new Offer(room, id),
             new Invite(room, id, List.of(new EventBody("@a:b", "t", "", bytes))),
             new Message.InviteUpdate(new Invite(room, id, List.of())),
+            new Message.ServerLog(new LogMessage.ListLogs()),
+            new Message.ServerLog(new LogMessage.LogList(new TreeMap<>(Map.of(1L, -2L)))),
+            new Message.ServerLog(
+                    new LogMessage.Compare(1, RecordId.HEADER, List.of(new LogMessage.Range(RecordId.END, -3)), 2048)),
+            new Message.ServerLog(
+                    new LogMessage.Differences(2, RecordId.END, 1, new TreeMap<>(Map.of(RecordId.HEADER, 3L)))),
+            new Message.ServerLog(new LogMessage.Fetch(1, List.of(RecordId.FIRST_CHUNK), 2048)),
+            new Message.ServerLog(new LogMessage.Records(2, List.of(bytes))),
+            new Message.ServerLog(
+                    new LogMessage.Write(1, 2, 3, List.of(new LogMessage.Update(RecordId.HEADER, 4, bytes)))),
+            new Message.ServerLog(new LogMessage.Written(3)),
+            new Message.ServerLog(new LogMessage.Drop(1, 3)),
             new Message.Media(new MediaMessage.ManifestRequest(1, file, 8)),
             new Message.Media(new MediaMessage.RangeRequest(2, file, 300_000, 2048)),
             new Message.Media(new MediaMessage.RemovalQuery(3, room, "east.test", 4)),

@@ -13,7 +13,7 @@ import org.dunmore.weft.core.serverlog.RecoveryKey;
 /** The keys of simulated servers. All simulations share them, because issuing one costs as much as many steps. */
 public final class Identities {
     public static final CertificateAuthority AUTHORITY = new CertificateAuthority(deriveKey("root"));
-    public static final RecoveryKey RECOVERY_KEY = RecoveryKey.generateKey();
+    public static final RecoveryKey RECOVERY_KEY = RecoveryKey.parseKey("0000-".repeat(9) + "60DA");
 
     private static final Map<String, ServerIdentity> IDENTITIES = new ConcurrentHashMap<>();
 

@@ -60,6 +60,7 @@ final class RandomRun {
         simulation.addFrameListener(peerChecker);
         simulation.addFrameListener(resourceChecker);
         simulation.repeatAction(CHECK_INTERVAL_MILLIS, peerChecker::checkSuspensions);
+        simulation.enableServerLogs();
         simulation.startServers();
         simulation.runFor(random.nextInt(4000));
         RoomId firstRoomId = workload.createRooms();

@@ -58,9 +58,9 @@ record LogOwner(Simulation simulation, SimulatedServer server) {
         return holder.getNode().getLogHost().getBytesByOwner().getOrDefault(server.getName(), 0L);
     }
 
-    void unlockLogs() {
+    void unlockLog() {
         ServerLog log = getLog();
-        server.getProcess().runTask(() -> log.getLockedLogs().unlockLogs(Identities.RECOVERY_KEY));
+        server.getProcess().runTask(() -> log.getLockedLogs().unlockLog(Identities.RECOVERY_KEY));
     }
 
     /** Runs until every selected replica is current, and returns the elapsed milliseconds. */

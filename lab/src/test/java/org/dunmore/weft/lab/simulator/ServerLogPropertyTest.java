@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.serverlog.PreviousLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ class ServerLogPropertyTest {
         /** For each confirmed change, the processes of the replicas that held it. One that still runs has lost nothing. */
         private final Map<Integer, List<ServerProcess>> holdersByChange = new TreeMap<>();
 
+        private final Map<Integer, Long> logIdsByChange = new HashMap<>();
         private final Set<Integer> deletedNumbers = new HashSet<>();
         private final Map<String, ServerProcess> processesAtFirstChange = new HashMap<>();
 
@@ -69,7 +71,10 @@ class ServerLogPropertyTest {
             // The sweep of a server that suspects a loss reaches every former replica.
             server.getProcess().runTask(server.getNode().getRecovery()::suspectLoss);
             simulation.runFor(30_000);
-            owner.unlockLogs();
+            for (int count = 0; count < server.getIdentity().certificate().generation(); count++) {
+                owner.unlockLog();
+                simulation.runFor(70_000);
+            }
             owner.putRows(0, 1, "last");
             simulation.runFor(120_000);
             owner.awaitReplication(120_000);
@@ -79,7 +84,7 @@ class ServerLogPropertyTest {
                 if (holders.stream()
                                 .anyMatch(process ->
                                         process.getServer().getProcess().equals(process))
-                        && !deletedNumbers.contains(change)) {
+                        && !deletedNumbers.contains(change) && !isClosed(logIdsByChange.get(change))) {
                     assertThat(rows.containsKey(Math.abs(change)))
                             .as("row of change %d", change)
                             .isEqualTo(change > 0);
@@ -89,6 +94,12 @@ class ServerLogPropertyTest {
             owner.restartServer(SimulatedServer::wipeDisk);
             assertThat(owner.readRows()).isEqualTo(rows);
             assertThat(owner.readRoomTips()).isEqualTo(tips);
+        }
+
+        /** A key replacement without a sign of a loss accepts only what that disk holds (docs/server-log.md#keys). */
+        private boolean isClosed(long logId) {
+            PreviousLogs logs = new PreviousLogs(server.getNode().getReplicatedStore());
+            return !logs.isLocked(logId) && logs.findCipher(logId) == null;
         }
 
         private void recordConfirmations() {
@@ -102,6 +113,8 @@ class ServerLogPropertyTest {
                     .toList();
             if (!holders.isEmpty()) {
                 unconfirmedChanges.forEach(change -> holdersByChange.put(change, holders));
+                long logId = server.getNode().getReplicatedStore().getCipher().getLogId();
+                unconfirmedChanges.forEach(change -> logIdsByChange.put(change, logId));
                 unconfirmedChanges.clear();
             }
             if (unconfirmedChanges.isEmpty()) {

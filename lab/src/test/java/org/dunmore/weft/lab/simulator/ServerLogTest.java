@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.dunmore.weft.federation.wire.MediaMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -91,7 +93,7 @@ class ServerLogTest {
         assertThat(owner.getLog().getStatus().lockedGenerations()).containsExactly(1);
         assertThat(owner.getLog().mayLackRows()).isTrue();
 
-        owner.unlockLogs();
+        owner.unlockLog();
         simulation.runFor(10_000);
         owner.restartServer(SimulatedServer::wipeDisk);
 
@@ -107,7 +109,7 @@ class ServerLogTest {
         owner.awaitReplication(10_000);
 
         owner.restartServer(SimulatedServer::replaceKey);
-        simulation.runFor(20_000);
+        simulation.runFor(130_000);
 
         ServerLogStatus status = owner.getLog().getStatus();
         assertThat(status.lockedGenerations()).isEmpty();
@@ -197,6 +199,116 @@ class ServerLogTest {
     }
 
     @Test
+    void healOfALongSplitSendsOnlyTheChanges() {
+        simulation.getServers().forEach(other -> other.setSite(other.getIndex() < 4 ? "hub" : "camp"));
+        List<LogMessage.Update> updates = recordUpdates();
+        startServers();
+        owner.putRows(0, 1000, "value");
+        owner.awaitReplication(20_000);
+        simulation.getNetwork().cutGroups(simulation.selectServers(0, 1, 2, 3), simulation.selectServers(4, 5, 6));
+        owner.putRows(0, 1, "split");
+        simulation.runFor(2_000_000);
+        updates.clear();
+
+        simulation.getNetwork().healNetwork();
+        owner.awaitReplication(400_000);
+
+        assertThat(updates).hasSize(1);
+    }
+
+    @Test
+    void deadReplicaAtAnotherSiteIsReplaced() {
+        simulation.getServers().forEach(other -> other.setSite(other.equals(server) ? "camp" : "hub"));
+        startServers();
+        owner.listHolders().forEach(SimulatedServer::cutPower);
+        owner.putRows(1, 2, "value");
+
+        simulation.runUntil(() -> owner.getLog().getStatus().getUncopiedCount() == 0, 120_000, () -> "no substitute");
+    }
+
+    @Test
+    void deferrableWritesOfOneRowShareARecordBetweenSites() {
+        simulation.getServers().forEach(other -> other.setSite(other.equals(server) ? "camp" : "hub"));
+        List<LogMessage.Update> updates = recordUpdates();
+        startServers();
+        simulation.runFor(10_000);
+        updates.clear();
+
+        for (int step = 0; step < 100; step++) {
+            String value = "marker " + step;
+            server.getNode().getReplicatedStore().runDeferrableWrites(() -> owner.putRows(0, 1, value));
+            simulation.runFor(5000);
+        }
+        simulation.runFor(120_000);
+
+        assertThat(updates).hasSameSizeAs(owner.listHolders());
+        owner.restartServer(SimulatedServer::wipeDisk);
+        assertThat(owner.readRows()).isEqualTo(Map.of(0, "marker 99"));
+    }
+
+    @Test
+    void newKeyOnAVolumeSnapshotKeepsThePreviousLog() {
+        assertSnapshotWithANewKeyRecovers(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the later records could be those of a thief of the replaced key", withExceptions = AssertionError.class)
+    void newKeyOnASnapshotWithoutASignOfTheRollbackKeepsThePreviousLog() {
+        assertSnapshotWithANewKeyRecovers(false);
+    }
+
+    private void assertSnapshotWithANewKeyRecovers(boolean losesSharedEvent) {
+        startServers();
+        RoomId roomId = simulation.createRoom(List.of(server, others.getFirst()));
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        if (losesSharedEvent) {
+            sendMessage(roomId);
+        }
+        owner.putRows(0, 1, "lost");
+        simulation.runFor(5000);
+
+        owner.restartServer(_ -> {
+            server.restoreDisk(snapshot);
+            server.replaceKey();
+        });
+        simulation.runFor(130_000);
+        owner.unlockLog();
+        simulation.runFor(5000);
+
+        assertThat(owner.readRows()).isEqualTo(Map.of(0, "lost"));
+    }
+
+    @Test
+    void replicaRefusesOwnersBeyondItsQuota() {
+        Simulation large = new Simulation(1, 36);
+        large.getServers().forEach(other -> other.setSite(other.getIndex() == 0 ? "hub" : "camp"));
+        large.enableServerLogs();
+        large.startServers();
+        large.runFor(10_000);
+
+        large.getServers().forEach(other -> new LogOwner(large, other).putRows(0, 1, "value"));
+        large.runFor(60_000);
+
+        assertThat(large.getServer(0).getNode().getLogHost().getBytesByOwner()).hasSize(32);
+        assertThat(large.getServers()).allMatch(other -> new LogOwner(large, other).listHolders().size() >= 2);
+    }
+
+    @Test
+    void peersOfAnEarlierReleaseAreSkipped() {
+        simulation.getServers().forEach(other -> other.setSite("camp"));
+        others.subList(0, 5).forEach(other -> Fixture.rewriteMessages(other, message -> switch (message) {
+            case Message.Hello hello -> new Message.Hello(List.of(MediaMessage.FEATURE), hello.siteName());
+            case Message.ServerLog _ -> new Message.Pong();
+            default -> message;
+        }));
+
+        startServers();
+
+        assertThat(owner.listHolders()).containsExactly(others.getLast());
+        assertThat(owner.getLog().getStatus().unsupportedServerNames()).hasSize(5);
+    }
+
+    @Test
     void overwrittenRowsAndSmallChunksLeaveTheReplicas() {
         startServers();
         RoomId roomId = createRoom(1);
@@ -257,7 +369,7 @@ class ServerLogTest {
         }
         return new Message.ServerLog(
                 switch (response) {
-                    case LogMessage.LogList _ when behavior.equals("withholds") -> new LogMessage.LogList(Map.of());
+                    case LogMessage.LogList _ when behavior.equals("withholds") -> new LogMessage.LogList(new TreeMap<>());
                     case LogMessage.Records records
                     when behavior.equals("forges") ->
                         new LogMessage.Records(records.revision(), List.of(new byte[200]));
@@ -266,6 +378,17 @@ class ServerLogTest {
                         new LogMessage.Differences(differences.revision(), RecordId.END, 0, new TreeMap<>());
                     default -> response;
                 });
+    }
+
+    private List<LogMessage.Update> recordUpdates() {
+        List<LogMessage.Update> updates = new ArrayList<>();
+        Fixture.rewriteMessages(server, message -> {
+            if (message instanceof Message.ServerLog(LogMessage.Write write)) {
+                updates.addAll(write.updates());
+            }
+            return message;
+        });
+        return updates;
     }
 
     private void startServers() {

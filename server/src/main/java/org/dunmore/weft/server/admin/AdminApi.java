@@ -43,7 +43,7 @@ public final class AdminApi {
                         .thenApply(Response::fromJson));
         ServerLogEndpoints serverLog = new ServerLogEndpoints(context);
         api.addRoute("POST", "/server_log/reload_recovery_key", _ -> serverLog.reloadRecoveryKey());
-        api.addAsyncRoute("POST", "/server_log/unlock", serverLog.awaitRows(serverLog::unlockLogs));
+        api.addAsyncRoute("POST", "/server_log/unlock", serverLog.awaitRows(serverLog::unlockLog));
         api.addAsyncRoute("POST", "/server_log/discard", serverLog.awaitRows(_ -> serverLog.discardLogs()));
         AccountEndpoints accounts = new AccountEndpoints(
                 context.clientApi().getAccounts(),

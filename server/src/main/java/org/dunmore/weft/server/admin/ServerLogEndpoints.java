@@ -48,7 +48,7 @@ record ServerLogEndpoints(AdminContext context) {
         }
     }
 
-    Response unlockLogs(Request request) {
+    Response unlockLog(Request request) {
         RecoveryKey key;
         try {
             key = RecoveryKey.parseKey(JsonFields.parseBody(request)
@@ -58,7 +58,7 @@ record ServerLogEndpoints(AdminContext context) {
             throw MatrixException.createInvalidParameterError(String.valueOf(e.getMessage()));
         }
         List<Integer> generations = new ArrayList<>(requireLockedGenerations());
-        if (!getLockedLogs().unlockLogs(key)) {
+        if (!getLockedLogs().unlockLog(key)) {
             throw MatrixException.createForbiddenError("this is not the recovery key of the server's key generations "
                     + generations + "; use the one that was printed before the loss");
         }

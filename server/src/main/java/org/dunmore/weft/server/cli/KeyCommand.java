@@ -94,6 +94,7 @@ final class KeyCommand {
         // The line may be the one that was printed, with its label.
         String key = Objects.requireNonNullElse(line, "").replaceFirst(".*key:", "");
         JsonNode response = admin.post("/server_log/unlock", Map.of("recovery_key", key));
-        out.println("Fetching the accounts of key generations " + response.path("generations"));
+        out.println("Fetching the accounts of key generation " + response.at("/generations/0")
+                + ". \"weft doctor\" shows whether an earlier one needs this command too");
     }
 }

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -128,7 +129,8 @@ final class ApiFixture implements TimeSource, CommitGate {
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
-        gateway.replicatedStore = new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null);
+        gateway.replicatedStore =
+                new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null, new Random()::nextLong);
         gateway.observeRooms(rooms);
         api = new ClientApi(new ServerContext(
                 config,

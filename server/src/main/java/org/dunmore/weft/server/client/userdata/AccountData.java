@@ -39,6 +39,7 @@ public final class AccountData {
 
     private static final int MAX_CACHED_USERS = 16_384;
 
+    private final ReplicatedStore store;
     private final JsonTable entries;
 
     /** The stream position of each entry. It is not replicated, because the stream belongs to one disk. */
@@ -60,6 +61,7 @@ public final class AccountData {
             usagesByUser.remove(key[0]);
             publishChange(key[0], key[1], key[2], stream.incrementAndGet());
         });
+        this.store = store;
         this.stream = stream;
         this.changeListener = changeListener;
     }
@@ -159,7 +161,11 @@ public final class AccountData {
                     "the user's account data would have " + byteCount + " bytes; the limit is " + MAX_BYTES_PER_USER);
         }
         long position = stream.incrementAndGet();
-        entries.put(entry, userId, scope, type);
+        if (type.equals(FULLY_READ_TYPE)) {
+            store.runDeferrableWrites(() -> entries.put(entry, userId, scope, type));
+        } else {
+            entries.put(entry, userId, scope, type);
+        }
         usagesByUser.put(userId, new Usage(position, byteCount));
         publishChange(userId, scope, type, position);
     }

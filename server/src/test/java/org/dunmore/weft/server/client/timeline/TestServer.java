@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
@@ -91,7 +92,7 @@ final class TestServer implements TimeSource, CommitGate {
 
     void start(KeyValueStore newStore, EventLoop eventLoop) {
         store = newStore;
-        replicatedStore = new ReplicatedStore(store, identity, false);
+        replicatedStore = new ReplicatedStore(store, identity, false, new Random()::nextLong);
         rooms = new RoomRegistry(store, identity, () -> wallMillis++);
         api = new TimelineApi(
                 new ServerContext(
