@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.serverlog.PreviousLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.random.RandomGenerator;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.serverlog.PreviousLogs;
 import org.dunmore.weft.federation.serverlog.ServerLogStatus;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +84,8 @@ class ServerLogPropertyTest {
                 if (holders.stream()
                                 .anyMatch(process ->
                                         process.getServer().getProcess().equals(process))
-                        && !deletedNumbers.contains(change) && !isClosed(logIdsByChange.get(change))) {
+                        && !deletedNumbers.contains(change)
+                        && !isClosed(logIdsByChange.get(change))) {
                     assertThat(rows.containsKey(Math.abs(change)))
                             .as("row of change %d", change)
                             .isEqualTo(change > 0);

@@ -1,7 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.dunmore.weft.federation.wire.MediaMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,10 +16,12 @@ import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.serverlog.ServerLogStatus;
 import org.dunmore.weft.federation.wire.LogMessage;
+import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServerLogTest {
     private final Simulation simulation = new Simulation(1, 7);
@@ -252,7 +252,9 @@ class ServerLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the later records could be those of a thief of the replaced key", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the later records could be those of a thief of the replaced key",
+            withExceptions = AssertionError.class)
     void newKeyOnASnapshotWithoutASignOfTheRollbackKeepsThePreviousLog() {
         assertSnapshotWithANewKeyRecovers(false);
     }
@@ -290,17 +292,19 @@ class ServerLogTest {
         large.runFor(60_000);
 
         assertThat(large.getServer(0).getNode().getLogHost().getBytesByOwner()).hasSize(32);
-        assertThat(large.getServers()).allMatch(other -> new LogOwner(large, other).listHolders().size() >= 2);
+        assertThat(large.getServers())
+                .allMatch(other -> new LogOwner(large, other).listHolders().size() >= 2);
     }
 
     @Test
     void peersOfAnEarlierReleaseAreSkipped() {
         simulation.getServers().forEach(other -> other.setSite("camp"));
-        others.subList(0, 5).forEach(other -> Fixture.rewriteMessages(other, message -> switch (message) {
-            case Message.Hello hello -> new Message.Hello(List.of(MediaMessage.FEATURE), hello.siteName());
-            case Message.ServerLog _ -> new Message.Pong();
-            default -> message;
-        }));
+        others.subList(0, 5)
+                .forEach(other -> Fixture.rewriteMessages(other, message -> switch (message) {
+                    case Message.Hello hello -> new Message.Hello(List.of(MediaMessage.FEATURE), hello.siteName());
+                    case Message.ServerLog _ -> new Message.Pong();
+                    default -> message;
+                }));
 
         startServers();
 
@@ -369,7 +373,8 @@ class ServerLogTest {
         }
         return new Message.ServerLog(
                 switch (response) {
-                    case LogMessage.LogList _ when behavior.equals("withholds") -> new LogMessage.LogList(new TreeMap<>());
+                    case LogMessage.LogList _
+                    when behavior.equals("withholds") -> new LogMessage.LogList(new TreeMap<>());
                     case LogMessage.Records records
                     when behavior.equals("forges") ->
                         new LogMessage.Records(records.revision(), List.of(new byte[200]));
