@@ -2,15 +2,17 @@ package org.dunmore.weft.core.graph;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.PageCache;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.event.EventId;
@@ -26,21 +28,23 @@ public final class Chains {
     /** The window in a large append, where the samples of 75 origins would be most of the store's writes. */
     private static final int BULK_SAMPLE_WINDOW = 4096;
 
-    private static final int TIP_FILTER_MASK = 255;
+    private static final int MIN_TIP_FILTER_LENGTH = 16;
+    private static final int MAX_TIP_FILTER_LENGTH = 256;
 
     private final KeyValueStore store;
     private final int roomNumber;
     private final List<Origin> origins = new ArrayList<>();
     private final Map<ServerKey, Origin> originsByKey = new HashMap<>();
-    private final List<Branch> branches = new ArrayList<>();
+    private final PagedIntArray branchRecords;
     private final Int2ObjectLinkedOpenHashMap<Branch> tipsByPosition = new Int2ObjectLinkedOpenHashMap<>(0);
 
     /** The number of tips by the low bits of their positions. Most parents are no tips, and this saves their look-up. */
-    private final int[] tipCounts = new int[TIP_FILTER_MASK + 1];
+    private int[] tipCounts = new int[MIN_TIP_FILTER_LENGTH];
 
     private final BitSet modifiedBranches = new BitSet();
 
-    Chains(KeyValueStore store, int roomNumber) {
+    Chains(KeyValueStore store, int roomNumber, PageCache pages) {
+        branchRecords = new PagedIntArray(pages);
         this.store = store;
         this.roomNumber = roomNumber;
         store.scanPrefix(Table.ORIGINS.createKey(roomNumber), (_, value) -> {
@@ -48,7 +52,9 @@ public final class Chains {
             return true;
         });
         store.scanPrefix(Table.BRANCHES.createKey(roomNumber), (_, value) -> {
-            addBranch(Branch.read(branches.size(), new ByteReader(value), origins));
+            Branch.readRecord(branchRecords, new ByteReader(value));
+            Branch branch = getBranch(getBranchCount() - 1);
+            branch.origin.branchIndexes.add(branch.index);
             return true;
         });
         for (Branch branch : getBranchesByHeadPosition()) {
@@ -65,11 +71,11 @@ public final class Chains {
     }
 
     public int getBranchCount() {
-        return branches.size();
+        return Branch.countRecords(branchRecords);
     }
 
     public Branch getBranch(int index) {
-        return branches.get(index);
+        return origins.get(Branch.getOriginIndex(branchRecords, index)).getBranch(index);
     }
 
     /** Returns the branches whose head no event cites, by ascending position. */
@@ -82,22 +88,25 @@ public final class Chains {
      * than {@link #BULK_SAMPLE_WINDOW} positions before the event with that sequence; or of the branch's first event.
      */
     public int findSamplePosition(Branch branch, int sequence) {
-        if (sequence >= branch.headSequence) {
-            return branch.headPosition;
+        if (sequence >= branch.getHeadSequence()) {
+            return branch.getHeadPosition();
         }
-        if (sequence <= branch.firstSequence) {
-            return branch.firstPosition;
+        if (sequence <= branch.getFirstSequence()) {
+            return branch.getFirstPosition();
         }
         Integer position = store.findLast(
                 Table.BRANCH_INDEX.createKey(roomNumber, branch.index),
                 Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence + 1),
                 (_, value) -> new ByteReader(value).readVarint());
-        return position == null ? branch.firstPosition : position;
+        return position == null ? branch.getFirstPosition() : position;
     }
 
     List<Branch> getBranchesByHeadPosition() {
-        return branches.stream()
-                .sorted(Comparator.comparingInt(Branch::getHeadPosition))
+        long[] sortKeys = new long[getBranchCount()];
+        Arrays.setAll(sortKeys, index -> (long) getBranch(index).getHeadPosition() << Integer.SIZE | index);
+        Arrays.sort(sortKeys);
+        return Arrays.stream(sortKeys)
+                .mapToObj(sortKey -> getBranch((int) sortKey))
                 .toList();
     }
 
@@ -115,7 +124,7 @@ public final class Chains {
         Branch branch = findBranch(origin, sequence, parentPositions, position, log);
         int window = appendedCount >= BULK_SAMPLE_WINDOW / 2 ? BULK_SAMPLE_WINDOW : SAMPLE_WINDOW;
         // The windows are powers of two, so two positions are in one window if only lower bits differ.
-        if ((branch.headPosition ^ position) >= window) {
+        if ((branch.getHeadPosition() ^ position) >= window) {
             store.put(
                     Table.BRANCH_INDEX.createKey(roomNumber, branch.index, sequence),
                     new ByteWriter(10).writeVarint(position).toByteArray());
@@ -134,24 +143,22 @@ public final class Chains {
     /** Call {@link #publishHead} next, unless {@code branch} is extended again before the tips are read or stored. */
     void extendBranch(Branch branch, int sequence, int[] parentPositions, int position) {
         for (int parentPosition : parentPositions) {
-            Branch cited =
-                    tipCounts[parentPosition & TIP_FILTER_MASK] == 0 ? null : tipsByPosition.remove(parentPosition);
+            Branch cited = tipCounts[parentPosition & (tipCounts.length - 1)] == 0
+                    ? null
+                    : tipsByPosition.remove(parentPosition);
             if (cited != null) {
-                tipCounts[parentPosition & TIP_FILTER_MASK]--;
-                cited.citingIndex = branch.index;
-                cited.citingSequence = sequence;
+                tipCounts[parentPosition & (tipCounts.length - 1)]--;
+                cited.markCited(branch, sequence);
                 modifiedBranches.set(cited.index);
             }
         }
-        branch.headSequence = sequence;
-        branch.headPosition = position;
+        branch.moveHead(sequence, position);
         branch.origin.latestBranch = branch;
     }
 
     /** Makes the event that just extended {@code branch} a tip. */
     void publishHead(Branch branch, EventId id) {
-        branch.headId = id;
-        branch.citingIndex = Branch.NONE;
+        branch.publishHead(id);
         modifiedBranches.set(branch.index);
         recordHead(branch);
     }
@@ -160,45 +167,43 @@ public final class Chains {
         modifiedBranches.stream()
                 .forEach(index -> store.put(
                         Table.BRANCHES.createKey(roomNumber, index),
-                        branches.get(index).encode()));
+                        getBranch(index).encode()));
         modifiedBranches.clear();
     }
 
     private Branch findBranch(Origin origin, int sequence, int[] parentPositions, int position, EventLog log) {
         int parentIndex = Branch.NONE;
         if (sequence > 1) {
-            if (origin.getLatestBranch().headPosition == parentPositions[0]) {
+            if (origin.getLatestBranch().getHeadPosition() == parentPositions[0]) {
                 return origin.getLatestBranch();
             }
             parentIndex = log.getEvent(parentPositions[0]).getBranchIndex();
-            if (branches.get(parentIndex).headPosition == parentPositions[0]) {
-                return branches.get(parentIndex);
+            if (getBranch(parentIndex).getHeadPosition() == parentPositions[0]) {
+                return getBranch(parentIndex);
             }
         }
-        Branch branch = new Branch(branches.size(), origin, parentIndex, sequence, position);
-        branch.headPosition = position;
-        addBranch(branch);
+        Branch branch = Branch.createRecord(branchRecords, origin, parentIndex, sequence, position);
+        origin.branchIndexes.add(branch.index);
         return branch;
     }
 
     private void recordHead(Branch branch) {
         branch.origin.latestBranch = branch;
-        branch.origin.maxSequence = Math.max(branch.origin.maxSequence, branch.headSequence);
+        branch.origin.maxSequence = Math.max(branch.origin.maxSequence, branch.getHeadSequence());
         if (branch.isTip()) {
-            tipsByPosition.put(branch.headPosition, branch);
-            tipCounts[branch.headPosition & TIP_FILTER_MASK]++;
+            tipsByPosition.put(branch.getHeadPosition(), branch);
+            tipCounts[branch.getHeadPosition() & (tipCounts.length - 1)]++;
+            if (tipsByPosition.size() > tipCounts.length / 4 && tipCounts.length < MAX_TIP_FILTER_LENGTH) {
+                tipCounts = new int[MAX_TIP_FILTER_LENGTH];
+                tipsByPosition.keySet().forEach(position -> tipCounts[position & (tipCounts.length - 1)]++);
+            }
         }
     }
 
     private Origin addOrigin(ServerCertificate certificate) {
-        Origin origin = new Origin(origins.size(), certificate);
+        Origin origin = new Origin(origins.size(), certificate, branchRecords);
         origins.add(origin);
         originsByKey.put(certificate.key(), origin);
         return origin;
-    }
-
-    private void addBranch(Branch branch) {
-        branches.add(branch);
-        branch.origin.branches.add(branch);
     }
 }

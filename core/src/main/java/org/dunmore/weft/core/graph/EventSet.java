@@ -63,8 +63,9 @@ public final class EventSet {
     private boolean settleBranches(List<Branch> branchesByHeadPosition, BitSet reachedBranches, int position) {
         addCitedBranches(branchesByHeadPosition);
         return branchesByHeadPosition.stream()
-                .allMatch(branch ->
-                        reachedBranches.get(branch.index) || containsHead(branch) || branch.firstPosition >= position);
+                .allMatch(branch -> reachedBranches.get(branch.index)
+                        || containsHead(branch)
+                        || branch.getFirstPosition() >= position);
     }
 
     private void addPrefixes(int[] sequencesByBranch) {
@@ -108,8 +109,8 @@ public final class EventSet {
             }
             maxSequences[index] = maxSequence;
             Branch branch = room.getChains().getBranch(index);
-            index = branch.parentIndex;
-            maxSequence = branch.firstSequence - 1;
+            index = branch.getParentIndex();
+            maxSequence = branch.getFirstSequence() - 1;
         }
     }
 
@@ -138,8 +139,8 @@ public final class EventSet {
 
     private void addCitedBranches(List<Branch> branchesByHeadPosition) {
         for (Branch branch : branchesByHeadPosition.reversed()) {
-            if (!branch.isTip() && branch.citingSequence <= getMaxSequence(branch.citingIndex)) {
-                addPrefix(branch.index, branch.headSequence);
+            if (!branch.isTip() && branch.getCitingSequence() <= getMaxSequence(branch.getCitingIndex())) {
+                addPrefix(branch.index, branch.getHeadSequence());
             }
         }
     }
@@ -150,7 +151,7 @@ public final class EventSet {
         int bound = room.getLength();
         for (int index = 0; index < chains.getBranchCount(); index++) {
             Branch branch = chains.getBranch(index);
-            if (!containsHead(branch) && branch.firstPosition < bound) {
+            if (!containsHead(branch) && branch.getFirstPosition() < bound) {
                 bound = Math.min(bound, chains.findSamplePosition(branch, getMaxSequence(index) + 1));
             }
         }
@@ -163,13 +164,14 @@ public final class EventSet {
         int count = 0;
         for (int index = 0; index < chains.getBranchCount(); index++) {
             Branch branch = chains.getBranch(index);
-            count += Math.max(0, branch.headSequence - Math.max(getMaxSequence(index), branch.firstSequence - 1));
+            count += Math.max(
+                    0, branch.getHeadSequence() - Math.max(getMaxSequence(index), branch.getFirstSequence() - 1));
         }
         return count;
     }
 
     private boolean containsHead(Branch branch) {
-        return getMaxSequence(branch.index) >= branch.headSequence;
+        return getMaxSequence(branch.index) >= branch.getHeadSequence();
     }
 
     int getMaxSequence(int branchIndex) {

@@ -2,16 +2,18 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.AbstractList;
 import java.util.List;
+import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.jspecify.annotations.Nullable;
 
 /** A server key that has authored events in a room. */
 public final class Origin {
     final int index;
-    final List<Branch> branches = new ArrayList<>(1);
+    final IntArrayList branchIndexes = new IntArrayList(1);
+    private final PagedIntArray branchRecords;
     private final ServerCertificate certificate;
 
     /** The branch that holds this origin's last event in log order. */
@@ -20,7 +22,8 @@ public final class Origin {
 
     int maxSequence;
 
-    Origin(int index, ServerCertificate certificate) {
+    Origin(int index, ServerCertificate certificate, PagedIntArray branchRecords) {
+        this.branchRecords = branchRecords;
         this.index = index;
         this.certificate = certificate;
     }
@@ -31,7 +34,23 @@ public final class Origin {
 
     /** Returns the branches in order of creation. There is more than one only if the origin forked. */
     public List<Branch> getBranches() {
-        return Collections.unmodifiableList(branches);
+        return new AbstractList<>() {
+            @Override
+            public Branch get(int listIndex) {
+                return getBranch(branchIndexes.getInt(listIndex));
+            }
+
+            @Override
+            public int size() {
+                return branchIndexes.size();
+            }
+        };
+    }
+
+    Branch getBranch(int branchIndex) {
+        return latestBranch != null && latestBranch.index == branchIndex
+                ? latestBranch
+                : new Branch(branchRecords, branchIndex, this);
     }
 
     public Branch getLatestBranch() {

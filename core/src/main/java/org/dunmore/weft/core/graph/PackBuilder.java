@@ -97,7 +97,8 @@ public final class PackBuilder {
                 skippedCount = 0;
                 if (forked) {
                     recordTip(event);
-                    branchCount += room.getChains().getBranch(event.getBranchIndex()).firstPosition == position ? 1 : 0;
+                    branchCount +=
+                            room.getChains().getBranch(event.getBranchIndex()).getFirstPosition() == position ? 1 : 0;
                 }
                 if (events.size() > Pack.MAX_EVENTS || weight > Pack.MAX_WEIGHT) {
                     // The rows between two cut points arrived in one pack, so an earlier cut point exists.

@@ -214,13 +214,13 @@ public final class PackImport {
             Origin origin = room.getChains().findOrigin(key);
             if (origin != null
                     && origin.getCertificate().name().equals(registry.getServerName())
-                    && origin.branches.stream().anyMatch(branch -> branch.headPosition >= startPosition)) {
+                    && origin.getLatestBranch().getHeadPosition() >= startPosition) {
                 room.markOwnEventsRecovered();
             }
         }
         for (Branch tip : room.getChains().getTips()) {
-            if (tip.headPosition >= startPosition
-                    && tip.origin.branches.size() > 1
+            if (tip.getHeadPosition() >= startPosition
+                    && tip.origin.getBranches().size() > 1
                     && !formerLatestBranches.contains(tip)) {
                 forkTipCount++;
             }

@@ -62,7 +62,8 @@ final class PackVerifier {
             } else {
                 StoredEvent previous = room.getEvent(events.getPosition(previousReference));
                 fork = !extendedPositions.add(previous.getPosition())
-                        || room.getChains().getBranch(previous.getBranchIndex()).headPosition != previous.getPosition();
+                        || room.getChains().getBranch(previous.getBranchIndex()).getHeadPosition()
+                                != previous.getPosition();
             }
             forkCount += fork ? 1 : 0;
         }

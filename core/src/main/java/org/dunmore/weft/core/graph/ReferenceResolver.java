@@ -79,9 +79,11 @@ final class ReferenceResolver {
         EventId id = ids.get(reference);
         Origin origin = likelyOrigins[reference];
         int position = room.getIdIndex().findRecentCandidate(id);
-        if (position < 0 && origin != null && origin.getLatestBranch().headId.equals(id)) {
+        if (position < 0
+                && origin != null
+                && origin.getLatestBranch().getHeadId().equals(id)) {
             cost += IdIndex.LOOKUP_COST;
-            position = origin.getLatestBranch().headPosition;
+            position = origin.getLatestBranch().getHeadPosition();
         }
         if (position >= 0) {
             candidates.add(encodePair(position, reference));
@@ -138,7 +140,7 @@ final class ReferenceResolver {
             return false;
         }
         Origin origin = likelyOrigins[reference];
-        if (origin != null && origin.getLatestBranch().headPosition != event.getPosition()) {
+        if (origin != null && origin.getLatestBranch().getHeadPosition() != event.getPosition()) {
             // The verification and the commit, which have no slices, read the row again.
             log.retainRow(event.getPosition());
         }

@@ -52,7 +52,7 @@ public final class Room {
                 registry.caches.state(),
                 position -> getEvent(position).getBody());
         log = new EventLog(store, number, registry.caches, stateGraph);
-        chains = new Chains(store, number);
+        chains = new Chains(store, number, registry.caches.pages());
         byte[] structuredEnd = store.get(Table.STRUCTURED_ENDS.createKey(number));
         structuredEndPosition = structuredEnd == null ? log.getLength() : ByteReader.getInt(structuredEnd, 0);
         int checkpoint = log.getLength() - log.getLength() % IdIndex.GENERATION_SIZE;
@@ -96,8 +96,9 @@ public final class Room {
 
     /** Like {@link #findPosition(EventId)}, but immediate if the event is the latest of {@code likelyOrigin}. */
     public int findPosition(EventId eventId, @Nullable Origin likelyOrigin) {
-        return likelyOrigin != null && likelyOrigin.getLatestBranch().headId.equals(eventId)
-                ? likelyOrigin.getLatestBranch().headPosition
+        return likelyOrigin != null
+                        && likelyOrigin.getLatestBranch().getHeadId().equals(eventId)
+                ? likelyOrigin.getLatestBranch().getHeadPosition()
                 : findPosition(eventId);
     }
 
@@ -333,7 +334,7 @@ public final class Room {
         int[] tipPositions = new int[chains.getTips().size()];
         int count = 0;
         for (Branch tip : chains.getTips()) {
-            tipPositions[count++] = tip.headPosition;
+            tipPositions[count++] = tip.getHeadPosition();
         }
         currentFrontier = mergeFrontiersAfter(tipPositions);
         // The uncommitted state is that of the pending import. A message that precedes it adds none.

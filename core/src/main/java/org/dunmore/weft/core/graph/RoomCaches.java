@@ -41,7 +41,7 @@ record RoomCaches(
                 pages,
                 new SegmentCache(),
                 new SizedCache<>(
-                        Math.max(MIN_TAIL_BYTES, pages.getMaxBytes() / 2),
+                        Math.max(MIN_TAIL_BYTES, pages.getMaxBytes() / 8),
                         tail -> 2 * ENTRY_OVERHEAD_BYTES + tail.getRetainedBytes()),
                 new SizedCache<>(ROW_BYTES, row -> ENTRY_OVERHEAD_BYTES + row.length),
                 new SizedCache<>(TextStore.MAX_BLOCK_BYTES, block -> block.length),

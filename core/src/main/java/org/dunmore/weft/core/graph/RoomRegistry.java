@@ -342,12 +342,12 @@ public final class RoomRegistry {
         IntArrayList positions = new IntArrayList();
         for (Branch tip : room.getChains().getTips()) {
             if (!tip.equals(ownBranch)) {
-                positions.add(tip.headPosition);
+                positions.add(tip.getHeadPosition());
             }
         }
         positions.removeElements(0, Math.max(0, positions.size() - Event.MAX_PARENTS));
         if (ownBranch != null) {
-            positions.add(0, ownBranch.headPosition);
+            positions.add(0, ownBranch.getHeadPosition());
         }
         return positions.toIntArray();
     }
@@ -358,7 +358,7 @@ public final class RoomRegistry {
      */
     private static int[] selectFirstParents(Room room, String sender) {
         List<StoredEvent> tips = room.getChains().getTips().stream()
-                .map(tip -> room.getEvent(tip.headPosition))
+                .map(tip -> room.getEvent(tip.getHeadPosition()))
                 .toList()
                 .reversed();
         RoomState state = room.getCurrentState();
@@ -384,9 +384,9 @@ public final class RoomRegistry {
         Arrays.setAll(
                 cited,
                 i -> i == 0 && ownBranch != null
-                        ? ownBranch.headId
+                        ? ownBranch.getHeadId()
                         : room.getEvent(parentPositions[i]).getId());
-        int sequence = ownBranch == null ? 1 : ownBranch.headSequence + 1;
+        int sequence = ownBranch == null ? 1 : ownBranch.getHeadSequence() + 1;
         return room.createEvent(
                 Event.CURRENT_FORMAT, identity.certificate().key(), sequence, cited, selectTimestamp(room, body), body);
     }

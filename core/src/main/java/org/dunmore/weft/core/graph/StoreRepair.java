@@ -40,7 +40,7 @@ public final class StoreRepair {
     private void deleteWritesOfFailedAppends() {
         List<Origin> origins = room.getChains().getOrigins();
         for (int index = origins.size() - 1;
-                index >= 0 && origins.get(index).branches.isEmpty();
+                index >= 0 && origins.get(index).getBranches().isEmpty();
                 index--) {
             store.delete(Table.ORIGINS.createKey(room.getNumber(), index));
         }

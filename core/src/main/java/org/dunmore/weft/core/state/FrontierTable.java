@@ -34,7 +34,6 @@ final class FrontierTable {
     /** For each record, its newest element, or the complement of that if the frontier is wide. */
     private final PagedIntArray newestElements;
 
-    private final ByteWriter identity = new ByteWriter();
     private final BitSet causalFrontiers = new BitSet();
 
     FrontierTable(PageCache pages) {
@@ -117,7 +116,7 @@ final class FrontierTable {
             return getSingleton(elements[0]);
         }
         boolean isWide = elements.length > MAX_LISTED_ELEMENTS;
-        identity.clear();
+        ByteWriter identity = new ByteWriter(elements.length + 16);
         identity.writeVarint(elements[0]);
         if (!isLegacy) {
             identity.writeVarint(CAUSAL_MARKER);

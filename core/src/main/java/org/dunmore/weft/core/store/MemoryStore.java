@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.dunmore.weft.core.collection.MemorySwapFile;
+import org.dunmore.weft.core.collection.PageCache;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link KeyValueStore} in the heap, for tests and simulation. */
@@ -14,6 +16,17 @@ public final class MemoryStore implements KeyValueStore {
         MemoryStore copy = new MemoryStore();
         copy.entries.putAll(entries);
         return copy;
+    }
+
+    private long pageCacheBytes = PageCache.DEFAULT_MAX_BYTES;
+
+    public void setPageCacheBytes(long maxBytes) {
+        pageCacheBytes = maxBytes;
+    }
+
+    @Override
+    public PageCache createPageCache() {
+        return new PageCache(new MemorySwapFile(), pageCacheBytes, 0);
     }
 
     @Override

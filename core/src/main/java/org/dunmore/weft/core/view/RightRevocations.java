@@ -67,6 +67,7 @@ public final class RightRevocations {
     private final NewestGrants newestGrants;
     private final RepairEvents repairEvents;
     private final Promotions promotions;
+    private @Nullable RevocationTargets examinedTargets;
     private int indexedCount;
 
     RightRevocations(Room room, Ancestry ancestry) {
@@ -206,12 +207,31 @@ public final class RightRevocations {
                 .filter(Objects::nonNull)
                 .flatMap(newest -> {
                     Set<String> targets = findTargetsOutside(frontier, newest);
-                    return targets != null && targets.isEmpty()
-                            ? Stream.empty()
-                            : newestGrants.listGrants(newest, targets).stream();
+                    if (targets == null) {
+                        return selectTargetedGrants(newestGrants.listGrants(newest, null), frontier, newest);
+                    }
+                    return targets.isEmpty() ? Stream.empty() : newestGrants.listGrants(newest, targets).stream();
                 })
                 .anyMatch(grant -> hasConcurrentRevocation(
                         room.getEvent(grant.getPosition()), revocation -> !graph.includesEvent(frontier, revocation)));
+    }
+
+    /** Omits, from many {@code grants}, those whose senders none of the candidates of {@link #findTargetsOutside} revokes. */
+    private Stream<StateEvent> selectTargetedGrants(List<StateEvent> grants, int frontier, StateEvent ancestor) {
+        if (grants.size() <= MAX_EXAMINED_CANDIDATES) {
+            return grants.stream();
+        }
+        StateGraph graph = room.getStateGraph();
+        RevocationTargets targets = examinedTargets != null ? examinedTargets : new RevocationTargets(graph);
+        examinedTargets = targets;
+        for (List<StateEvent> branch : allCandidates.getBranches()) {
+            targets.addEvents(
+                    branch,
+                    BranchIndex.countPrefix(branch, candidate -> graph.includesEvent(frontier, candidate)),
+                    BranchIndex.countPrefix(
+                            branch, candidate -> !graph.includesEvent(candidate.getFrontierBefore(), ancestor)));
+        }
+        return grants.stream().filter(grant -> targets.mayContainUser(grant.getSender()));
     }
 
     /**

@@ -20,7 +20,7 @@ class OpenSegmentTest {
 
     @Test
     void openSegmentsOfManyRoomsTakeBoundedHeap() {
-        for (int index = 0; index < 40; index++) {
+        for (int index = 0; index < 16; index++) {
             RoomId roomId = server.createPublicRoom();
             IntStream.range(0, 240).forEach(_ -> server.send(roomId, "x".repeat(1950)));
         }
@@ -30,7 +30,7 @@ class OpenSegmentTest {
                         .filter(Objects::nonNull)
                         .mapToInt(Segment::getRetainedBytes)
                         .sum())
-                .isBetween(1 << 20, 16 << 20);
+                .isBetween(1 << 20, 4 << 20);
     }
 
     @Test

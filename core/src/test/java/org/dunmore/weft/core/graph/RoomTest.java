@@ -65,7 +65,7 @@ class RoomTest {
         east.pullFrom(west, roomId, 3000);
 
         Room room = east.getRoom(roomId);
-        assertThat(new Chains(east.store, room.getNumber()).getTips())
+        assertThat(new Chains(east.store, room.getNumber(), east.store.createPageCache()).getTips())
                 .extracting(Branch::getHeadId)
                 .containsExactly(room.getEvent(IdIndex.GENERATION_SIZE - 1).getId());
     }

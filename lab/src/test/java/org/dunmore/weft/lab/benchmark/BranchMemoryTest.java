@@ -11,7 +11,6 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.lab.simulator.RetainedSize;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Colluding members can add any number of forks, which must not fill the heap of the servers that store them. */
 class BranchMemoryTest {
@@ -20,31 +19,42 @@ class BranchMemoryTest {
     private static final int FORK_COUNT = 500;
     private static final long MAX_BYTES_PER_FORK = 20;
 
-    private final MemoryStore store = new MemoryStore();
+    /** Less than the records of the forks take. */
+    private static final int PAGE_CACHE_BYTES = 8 << 10;
 
+    /** Both rooms have the same number of events, whose rows fill the caches alike. */
     @Test
-    @ExpectedToFail("a room keeps a record of every branch")
     void mergedBranchesTakeAFewBytesEach() {
+        assertThat(measureRestartedBytes(createStore(true)) - measureRestartedBytes(createStore(false)))
+                .isLessThan(MAX_BYTES_PER_FORK * FORK_COUNT);
+    }
+
+    private static MemoryStore createStore(boolean hasForks) {
+        MemoryStore store = new MemoryStore();
         RoomRegistry rooms = GapGenerator.createRegistry(store, SERVER_NAME);
         Room room = rooms.createRoom(USER_ID, "{}".getBytes(UTF_8));
         rooms.authorEvent(
                 room, new EventBody(USER_ID, EventTypes.MEMBER, USER_ID, "{\"membership\":\"join\"}".getBytes(UTF_8)));
         MemoryStore backup = store.copy();
         sendMessage(rooms, -1);
-        long startBytes = measureRestartedBytes();
 
         for (int index = 0; index < FORK_COUNT; index++) {
-            Room fork = sendMessage(GapGenerator.createRegistry(backup.copy(), SERVER_NAME), index);
-            int length = fork.getLength();
-            GapGenerator.importPack(
-                    rooms,
-                    room,
-                    PackBuilder.buildPack(fork, length - 1, length, 1, _ -> false)
-                            .pack());
+            if (hasForks) {
+                Room fork = sendMessage(GapGenerator.createRegistry(backup.copy(), SERVER_NAME), index);
+                int length = fork.getLength();
+                GapGenerator.importPack(
+                        rooms,
+                        room,
+                        PackBuilder.buildPack(fork, length - 1, length, 1, _ -> false)
+                                .pack());
+            } else {
+                sendMessage(rooms, index);
+            }
             sendMessage(rooms, index);
         }
 
-        assertThat(measureRestartedBytes() - startBytes).isLessThan(MAX_BYTES_PER_FORK * FORK_COUNT);
+        assertThat(room.getChains().getBranchCount()).isEqualTo(hasForks ? FORK_COUNT + 1 : 1);
+        return store;
     }
 
     private static Room sendMessage(RoomRegistry rooms, int number) {
@@ -55,7 +65,8 @@ class BranchMemoryTest {
     }
 
     /** A restart empties the caches. The result omits the store. */
-    private long measureRestartedBytes() {
+    private static long measureRestartedBytes(MemoryStore store) {
+        store.setPageCacheBytes(PAGE_CACHE_BYTES);
         return RetainedSize.measureObjectBytes(GapGenerator.createRegistry(store, SERVER_NAME))
                 - RetainedSize.measureObjectBytes(store);
     }

@@ -11,7 +11,6 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for repairs is near-linear and sliced. Allocated bytes measure its work, whatever the machine's load is. */
 class RepairCostTest extends ThreeServerRoom {
@@ -120,8 +119,6 @@ class RepairCostTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail(
-            "after over 16 concurrent revocations, each redaction checks every user who has edited the power levels")
     void manyConcurrentRevocationsCheckOnlyTheirTargetsAmongTheEditors() {
         assertRedactionsAfterEditorsAreCheap(
                 () -> IntStream.range(0, 17).forEach(_ -> creator.setMembership(room, westAdmin, "ban")));
