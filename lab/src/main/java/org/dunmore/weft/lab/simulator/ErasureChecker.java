@@ -25,28 +25,29 @@ import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 
-/** P1: a redaction erases or hides another user's text only if no ban, kick or demotion of its sender contradicts it. */
+/** P1: a redaction erases or hides another user's text only if no ban, kick or demotion of its sender contradicts it, and erases it only after the quarantine. */
 final class ErasureChecker {
     /** {@code stateAncestorIds} lets a server that lacks the redaction be judged. */
     private record Redaction(EventId id, String sender, boolean hadLevel, Set<EventId> stateAncestorIds) {}
 
     private final Map<EventId, List<Redaction>> redactionsByTarget = new HashMap<>();
-    private final Set<EventId> redactionIds = new HashSet<>();
+    private final Map<EventId, Long> writtenMillisByRedaction = new HashMap<>();
     private final Set<EventId> erasedIds = new HashSet<>();
     private final Set<String> hostileServerNames = new HashSet<>();
 
     /** Checks the first erasure of each event of an honest server, at the moment when that server signs it. */
-    void watchProcess(ServerProcess process) {
+    void watchProcess(ServerProcess process, Simulation simulation) {
+        long quarantineMillis = simulation.getErasureQuarantine().toMillis();
         SimulatedServer server = process.getServer();
         if (!server.isHonest()) {
             hostileServerNames.add(server.getName());
         }
         RoomRegistry rooms = process.getNode().getRooms();
-        rooms.addTypeListener(EventTypes.REDACTION, this::recordRedaction);
+        rooms.addTypeListener(EventTypes.REDACTION, (room, event) -> recordRedaction(room, event, simulation.getNowMillis()));
         rooms.addErasureListener((room, position, _) -> {
             StoredEvent target = room.getEvent(position);
             if (target.getErasureProof() != null && erasedIds.add(target.getId()) && server.isHonest()) {
-                checkErasure(server, room, target);
+                checkErasure(server, room, target, simulation.getNowMillis() - quarantineMillis);
             }
         });
     }
@@ -81,7 +82,7 @@ final class ErasureChecker {
         }
     }
 
-    private void checkErasure(SimulatedServer server, Room room, StoredEvent target) {
+    private void checkErasure(SimulatedServer server, Room room, StoredEvent target, long maxWrittenMillis) {
         boolean isOrigin = room.getOrigin(target).getCertificate().name().equals(server.getName());
         // An origin that has left cannot verify the request of a hostile top-level server.
         boolean mayBeDeceived = !room.getServers().isJoined(server.getName())
@@ -91,17 +92,18 @@ final class ErasureChecker {
                 && redactionsByTarget.getOrDefault(target.getId(), List.of()).stream()
                         .noneMatch(redaction -> redaction.sender.equals(target.getSender())
                                 || (isPermitted(redaction, target)
+&& writtenMillisByRedaction.getOrDefault(redaction.id, Long.MAX_VALUE) <= maxWrittenMillis
                                         && streamConcurrentRevocations(room, redaction)
                                                 .findAny()
                                                 .isEmpty()))) {
             throw new AssertionError(
-                    "P1: " + server + " erased " + target.getId() + " without an uncontested redaction");
+                    "P1: " + server + " erased " + target.getId() + " without an uncontested redaction whose quarantine has ended");
         }
     }
 
-    private void recordRedaction(Room room, StoredEvent event) {
+    private void recordRedaction(Room room, StoredEvent event, long nowMillis) {
         EventId targetId = Contents.findRedactedId(event.getBody());
-        if (targetId != null && redactionIds.add(event.getId())) {
+        if (targetId != null && writtenMillisByRedaction.putIfAbsent(event.getId(), nowMillis) == null) {
             redactionsByTarget.computeIfAbsent(targetId, _ -> new ArrayList<>()).add(describeRedaction(room, event));
         }
     }

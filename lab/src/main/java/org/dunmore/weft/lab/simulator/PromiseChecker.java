@@ -81,7 +81,6 @@ final class PromiseChecker {
         if (!checksEvents) {
             return;
         }
-        erasures.watchProcess(process);
         Map<RoomId, Integer> checkedLengths = new HashMap<>();
         RoomRegistry rooms = process.getNode().getRooms();
         for (Room room : rooms.getRooms()) {

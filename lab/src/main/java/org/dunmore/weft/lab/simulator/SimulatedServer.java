@@ -176,6 +176,7 @@ public final class SimulatedServer {
         powered = true;
         process = new ServerProcess(simulation, this, store, settings);
         simulation.checker.watchProcess(process);
+        simulation.checker.erasures.watchProcess(process, simulation);
         process.start(protocolWrapper == null ? process.getNode() : protocolWrapper.apply(process));
     }
 

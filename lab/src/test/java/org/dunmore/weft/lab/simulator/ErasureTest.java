@@ -157,6 +157,7 @@ class ErasureTest {
             fixture.getNetwork().healNetwork();
         }
 
+        fixture.simulation().runUntil(() -> targets.stream().allMatch(target -> isErased(fixture, 1, target)), Simulation.CONVERGENCE_MILLIS, () -> "a target is not erased");
         awaitErasure(fixture, targets.getLast(), 1);
         assertThat(isErased(fixture, 1, kept)).isFalse();
     }

@@ -264,6 +264,28 @@ class ProofNoticeTest {
         assertThat(answerCount[0]).isBetween(2, 2100);
     }
 
+    /** No member answers a pull. */
+    @Test
+    void restoredOriginGetsItsOwnErasuresFromItsServerLog() {
+        simulation = new Simulation(1, 3);
+        simulation.enableServerLogs();
+        for (int index : List.of(CREATOR, AUTHOR)) {
+            Fixture.rewriteMessages(simulation.getServer(index), message -> isProofAnswer(message) ? new Message.Pong(false) : message);
+        }
+        fixture = Fixture.createFixture(simulation, 3);
+        EventId target = fixture.sendMessage(DEPARTED);
+        leaveRoom();
+        SimulatedServer.Snapshot snapshot = fixture.getServer(DEPARTED).takeSnapshot();
+        fixture.redactEvent(CREATOR, target);
+        simulation.runFor(SETTLE_MILLIS);
+
+        fixture.restartServer(DEPARTED, server -> server.restoreBackup(snapshot));
+        assertThat(isErased(target)).isFalse();
+        simulation.runFor(SETTLE_MILLIS);
+
+        assertThat(isErased(target)).isTrue();
+    }
+
     @Test
     void departedServerWithoutPullsGetsNotices() {
         List<EventId> targets = Stream.generate(this::sendTarget).limit(70).toList();

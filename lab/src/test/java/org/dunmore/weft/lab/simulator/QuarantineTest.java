@@ -71,6 +71,7 @@ class QuarantineTest {
             leaveRoom(ORIGIN);
         }
 
+        simulation.checker.erasures.exemptEvent(target);
         Room room = fixture.getRoom(ORIGIN);
         getProcess(ORIGIN)
                 .runTask(() ->
