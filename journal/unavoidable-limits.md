@@ -76,9 +76,7 @@ servers that could demote, one dead server keeps every redacted text on all disk
 
 So this is a conflict between two promises, and Weft keeps the one of erasure. It does not cover an origin that holds the demotion ([bug-origin-erases-despite-known-demotion.md](bug-origin-erases-despite-known-demotion.md)).
 
-An origin that waited 20 s, and then for every unreachable top-level server, passed `ContestedErasureTest.demotionInAThirdPartitionPreventsErasure` and failed eight other tests of erasure.
-The same holds for a bundle that was written before the demotion reached its writer ([bug-late-bundle-ends-partial-stream.md](bug-late-bundle-ends-partial-stream.md#still-open)).
-The argument does not cover a relay whose own transfer broke off, which could mark its heads as incomplete ([bug-relay-hides-incomplete-transfer.md](bug-relay-hides-incomplete-transfer.md)).
+The [quarantine](erasure-quarantine.md) moves the limit to splits of over seven days: `ContestedErasureTest.demotionAfterASplitLongerThanTheQuarantinePreventsErasure`.
 
 ## A departed origin signs for a hostile top-level server
 

@@ -43,7 +43,8 @@ final class ErasureChecker {
             hostileServerNames.add(server.getName());
         }
         RoomRegistry rooms = process.getNode().getRooms();
-        rooms.addTypeListener(EventTypes.REDACTION, (room, event) -> recordRedaction(room, event, simulation.getNowMillis()));
+        rooms.addTypeListener(
+                EventTypes.REDACTION, (room, event) -> recordRedaction(room, event, simulation.getNowMillis()));
         rooms.addErasureListener((room, position, _) -> {
             StoredEvent target = room.getEvent(position);
             if (target.getErasureProof() != null && erasedIds.add(target.getId()) && server.isHonest()) {
@@ -92,12 +93,13 @@ final class ErasureChecker {
                 && redactionsByTarget.getOrDefault(target.getId(), List.of()).stream()
                         .noneMatch(redaction -> redaction.sender.equals(target.getSender())
                                 || (isPermitted(redaction, target)
-&& writtenMillisByRedaction.getOrDefault(redaction.id, Long.MAX_VALUE) <= maxWrittenMillis
+                                        && writtenMillisByRedaction.getOrDefault(redaction.id, Long.MAX_VALUE)
+                                                <= maxWrittenMillis
                                         && streamConcurrentRevocations(room, redaction)
                                                 .findAny()
                                                 .isEmpty()))) {
-            throw new AssertionError(
-                    "P1: " + server + " erased " + target.getId() + " without an uncontested redaction whose quarantine has ended");
+            throw new AssertionError("P1: " + server + " erased " + target.getId()
+                    + " without an uncontested redaction whose quarantine has ended");
         }
     }
 

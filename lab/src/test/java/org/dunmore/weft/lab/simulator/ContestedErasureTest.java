@@ -214,18 +214,18 @@ class ContestedErasureTest {
         return receipts;
     }
 
-    @Test
-    void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan() {
+    @ParameterizedTest
+    @ValueSource(ints = {CREATOR, MODERATOR})
+    void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan(int senderIndex) {
         createRoom(1);
-        List.of(MODERATOR, ADMINISTRATOR, AUTHOR)
-                .forEach(index -> fixture.getServer(index).kill());
-        awaitResult(redactEvent(CREATOR, target));
-        fixture.setMembership(CREATOR, AUTHOR, "ban");
+        List.of(ADMINISTRATOR, AUTHOR).forEach(index -> fixture.getServer(index).kill());
+        awaitResult(redactEvent(senderIndex, target));
+        fixture.setMembership(senderIndex, AUTHOR, "ban");
         fixture.getServer(AUTHOR).replaceKey();
         fixture.getServer(AUTHOR).start();
 
         awaitErasure(AUTHOR);
-        awaitErasure(CREATOR);
+        awaitErasure(MODERATOR);
     }
 
     @ParameterizedTest

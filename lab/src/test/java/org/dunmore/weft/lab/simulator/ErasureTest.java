@@ -157,7 +157,11 @@ class ErasureTest {
             fixture.getNetwork().healNetwork();
         }
 
-        fixture.simulation().runUntil(() -> targets.stream().allMatch(target -> isErased(fixture, 1, target)), Simulation.CONVERGENCE_MILLIS, () -> "a target is not erased");
+        fixture.simulation()
+                .runUntil(
+                        () -> targets.stream().allMatch(target -> isErased(fixture, 1, target)),
+                        Simulation.CONVERGENCE_MILLIS,
+                        () -> "a target is not erased");
         awaitErasure(fixture, targets.getLast(), 1);
         assertThat(isErased(fixture, 1, kept)).isFalse();
     }

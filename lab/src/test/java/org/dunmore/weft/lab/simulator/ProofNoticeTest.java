@@ -270,7 +270,8 @@ class ProofNoticeTest {
         simulation = new Simulation(1, 3);
         simulation.enableServerLogs();
         for (int index : List.of(CREATOR, AUTHOR)) {
-            Fixture.rewriteMessages(simulation.getServer(index), message -> isProofAnswer(message) ? new Message.Pong(false) : message);
+            Fixture.rewriteMessages(
+                    simulation.getServer(index), message -> isProofAnswer(message) ? new Message.Pong(false) : message);
         }
         fixture = Fixture.createFixture(simulation, 3);
         EventId target = fixture.sendMessage(DEPARTED);

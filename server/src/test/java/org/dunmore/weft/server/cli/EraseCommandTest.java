@@ -89,6 +89,46 @@ class EraseCommandTest extends FederationFixture {
     }
 
     @Test
+    void aDepartedOriginStopsServingAnErasedTextAlsoAfterARestore() throws Exception {
+        JsonClient bob = addSouth();
+        setErasureQuarantine("north", 0);
+        setErasureQuarantine("south", 0);
+        String target = sendMessage(bob, "patient-departed!");
+        runOn("south", "backup", directory.resolve("backup"));
+        bob.post("/rooms/" + roomId + "/leave", Map.of());
+        awaitEqualRooms();
+        String path = "/rooms/" + roomId + "/messages?dir=b";
+        assertThat(bob.get(path).toString()).contains("patient-departed!");
+
+        redactEvent(target);
+        waitUntil(() -> !bob.get(path).toString().contains("patient-departed!"));
+        federation.stopServer("south");
+        runOn("south", "restore", directory.resolve("backup"));
+        federation.startServer("south");
+
+        waitUntil(() -> searchExport("south").isEmpty());
+        assertThat(bob.get(path).toString()).doesNotContain("patient-departed!");
+    }
+
+    @Test
+    void aTopicInQuarantineLeavesAPendingInvite() throws Exception {
+        JsonClient bob = addSouth();
+        alice.sendRequest(
+                "PUT", "/rooms/" + roomId + "/state/m.room.power_levels", Map.of("users", Map.of("@bob:south", 50)));
+        awaitEqualRooms();
+        String topic = putEvent(bob, "state/m.room.topic", Map.of("topic", "patient-invite!"));
+        federation.addServer("west");
+        JsonClient carol = federation.registerUser("west", "carol");
+        alice.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@carol:west"));
+        waitUntil(() -> carol.get("/sync").toString().contains("patient-invite!"));
+
+        redactEvent(topic);
+
+        waitUntil(() -> !carol.get("/sync").toString().contains("patient-invite!"));
+        assertThat(searchExport("north")).hasSize(1);
+    }
+
+    @Test
     void anOperatorErasesTheRedactedEventOfADeadOrigin() throws Exception {
         String target = sendMessage(addSouth(), "patient-orphaned!");
         awaitEqualRooms();

@@ -1,0 +1,46 @@
+# Erasure after a quarantine
+
+## Problem
+
+A reversible redaction caused an irreversible signature after 2 s. About 1,000 lines of evidence rules tried to show that no concurrent demotion was on its way, which no server
+in a split can show. Each fix left a rarer case: six tests were expected to fail, for a wrong erasure or for a wait without an end. In 300 simulated splits with a concurrent demotion, the rules erased wrongly in 51.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Wait for every top-level server | One dead server keeps every text. Eight tests failed ([unavoidable-limits.md](unavoidable-limits.md)) |
+| A quarantine on the origin, whether or not it has left | 9 of 120 schedules failed in the prototype: a departed origin never receives the demotion |
+| A departed origin signs for a top-level server's request, repeated after its own quarantine (the prototype) | No wrong erasure in 300, but it takes two quarantines. By reading, only 32 requests are open on a link, so 1,000 redactions after a ban would take 33 |
+| The request states how long the redaction has been effective (chosen) | One quarantine, and the origin still applies its own setting. It stores a timer only for a requester of an earlier release, which keeps the limit of 32 |
+
+`QuarantinePropertyTest` with `-Dweft.erasure.seeds=600`, with leaves, bans, restarts, truncated bundles and restores: none of 300 erased despite a demotion, and the other 300 erased everywhere.
+On two real servers with a quarantine of 18 s, 5,000 redactions after a ban were erased on both 20 s after the last one (one run).
+
+With a server of 1b6777a5 and that quarantine, both had erased after:
+
+| Moderator's server | Origin | Joined origin | Departed origin |
+|---|---|---|---|
+| New | Old | 3 s: no quarantine | 21 s |
+| Old | New | 19 s | 65 s: the old requester's backoff |
+
+## The timer
+
+- The wall clock would end every quarantine when a server without a clock battery first gets the time. Downtime must not count either, because no demotion arrives in it.
+- A countdown in each row would rewrite every row periodically. So one row holds the running time, and each redaction its start.
+- A fixed interval of 10 minutes between saves would never advance on a server that loses power more often. The interval doubles from 1 s after each start.
+- A backup from the sixth day can lack a demotion from the seventh. So a suspected data loss restarts all timers.
+
+Seven days also make it likely that everybody leaves a room before the end. A departed server therefore still judges a redaction if no member of its last state outranks the sender.
+
+## What it costs
+
+- The text replicates during the quarantine, also to new members' servers, because a pack needs the content or a proof. The author, or the operator of the author's server, ends that at once.
+- Servers that had left before the redaction show the text to their former members until the erasure.
+- A split that outlasts the quarantine still erases wrongly. Any bounded wait has that case.
+
+## A departed origin needs a top-level server
+
+An origin has left, and holds a moderator's redaction. The top-level servers are silent, and the moderator's server asks for the proof. In one run they are dead, and the moderator is honest. In the other they
+have demoted the moderator, whose server is hostile; they tell the origin nothing, because it may not read the room. The origin receives the same bytes in both runs, and other members below the top level can be accomplices.
+Signing destroys text in the second run. Refusing leaves hidden text stored in the first, where `weft erase` lists it, so Weft refuses. The evidence rules signed in both.
