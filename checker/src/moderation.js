@@ -118,7 +118,11 @@ class RedactionRule {
         follows: (event) => includesEvent(redaction.frontierAfter, event),
         precedesOrEquals: (event) => this.possible.revocations.isInPast(redaction, event),
       };
-      return checkRedaction(snapshot, subject, !haveSameServer(redaction, target));
+      return checkRedaction(
+        snapshot,
+        subject,
+        hasRedactLevel(redaction.room, stateGraph.getLevels(redaction.frontierAfter), redaction.sender),
+      );
     }
     return (
       !this.possible.revocations

@@ -19,6 +19,7 @@ import { isRemoval } from "./register-operations.js";
  * The event that reads.
  * @typedef {object} Subject
  * @property {string} sender
+ * @property {boolean} [writesOwnLevel]
  * @property {import("./state.js").State} stateBefore
  * @property {(other: import("./state.js").StateEvent) => boolean} follows
  * @property {(other: import("./state.js").StateEvent) => boolean} precedesOrEquals
@@ -60,9 +61,8 @@ class Reader {
     const register = this.table.getRegister(section, name);
     const skippedStatuses = options.isSender ? ["canceled"] : ["canceled", "overridden"];
     const base = this.findBase(register, (write) => !skippedStatuses.includes(getStatus(write)));
-    const writes = this.listRivals(register, base).filter(
-      ({ event }) => options.isSender || section !== "users" || event.sender !== name,
-    );
+    const omitsOwnWrites = section === "users" && (!options.isSender || this.subject.writesOwnLevel);
+    const writes = this.listRivals(register, base).filter(({ event }) => !omitsOwnWrites || event.sender !== name);
     if (base && (options.includesUndecided || getStatus(base) !== "undecided")) writes.push(base);
     const levels = [...new Set(writes.map((write) => write.entry?.level ?? null))];
     const integers = levels.filter((level) => level !== null);
@@ -150,9 +150,10 @@ class Reader {
 }
 
 /** @param {Snapshot} snapshot @param {Operation} operation */
-export function createReader(snapshot, { event, stateBefore }) {
+export function createReader(snapshot, { event, stateBefore, entry }) {
   return new Reader(snapshot, {
     sender: event.sender,
+    writesOwnLevel: entry?.section === "users" && entry.name === event.sender,
     stateBefore,
     follows: (other) => other.depth < event.depth && event.hasAncestor(other),
     precedesOrEquals: (other) => other === event || (other.depth > event.depth && other.hasAncestor(event)),
@@ -183,7 +184,8 @@ export function checkOperation(snapshot, operation, queueLevel) {
   if (operation.kind === "threshold") return level >= oldLevel ? "valid" : "canceled";
   if (entry.level === null && entry.section === "users" && level < reader.getProperty("users_default"))
     return "canceled";
-  return mayChangeTarget(entry, event.sender, level, oldLevel) ? "valid" : "overridden";
+  if (mayChangeTarget(entry, event.sender, level, oldLevel)) return "valid";
+  return reader.getProperty("users_default") < level ? "overridden" : "canceled";
 }
 
 /** @param {Reader} reader @param {Operation} operation Neither a level nor a threshold. @param {number} level */

@@ -39,6 +39,11 @@ final class OperationCheck {
         }
 
         @Override
+        public boolean writesOwnLevel() {
+            return graph.operations.writesOwnLevel(operation);
+        }
+
+        @Override
         public boolean followsWrite(int write) {
             return write < operation && graph.ancestry.isAncestor(graph.operations.getEvent(write), event);
         }
@@ -146,14 +151,15 @@ final class OperationCheck {
             return OperationStatus.CANCELED;
         }
         int subject = operations.getSubject(operation);
-        boolean isOverridden = kind == OperationKind.LEVEL
+        boolean failsTarget = kind == OperationKind.LEVEL
                 && subject != sender
                 && !permitsLevelTarget(
                         level,
                         readings.readTargetLevel(subject),
                         operations.getValue(operation),
                         operations.hasLevel(operation));
-        return isOverridden ? OperationStatus.OVERRIDDEN : OperationStatus.VALID;
+        // Any later demotion of the target binds those who use an overridden level, but a lowered default would not.
+        return failsTarget && readings.readTargetLevel(Subjects.USERS_DEFAULT) < level ? OperationStatus.OVERRIDDEN : toStatus(!failsTarget);
     }
 
     private boolean permitsOwnMembership(Readings readings, OperationKind kind, int user) {

@@ -17,7 +17,11 @@ final class OperationLists {
     private static final int CHAIN = 1;
     private static final int SIZE = 2;
     private static final int ELEMENTS = 3;
-    private static final int HEADER_LENGTH = 4;
+
+    /** Two lists plus 1. From the first list, the bits of a chain's number lead to its list. */
+    private static final int CHILDREN = 4;
+
+    private static final int HEADER_LENGTH = 6;
 
     private final IndexArray cells;
     private final Subjects subjects;
@@ -97,19 +101,27 @@ final class OperationLists {
     }
 
     private int internList(int subject, ListKind kind, int chain) {
-        for (int list = getFirstList(subject, kind); list != NONE; list = getNextList(list)) {
+        int first = getFirstList(subject, kind);
+        int link = NONE;
+        for (int list = first, bits = chain; list != NONE; list = cells.getInt(link) - 1, bits >>>= 1) {
             steps.addSteps(1);
             if (cells.getInt(list + CHAIN) == chain) {
                 return list;
             }
+            link = list + CHILDREN + (bits & 1);
         }
         if (cells.getSize() == WORD_COUNT) {
             cells.allocateInts(1);
         }
         int list = cells.allocateInts(HEADER_LENGTH);
-        cells.setInt(list + NEXT_LIST, getFirstList(subject, kind));
         cells.setInt(list + CHAIN, chain);
-        subjects.setFirstList(subject, kind, list);
+        cells.setInt(list + NEXT_LIST, first == NONE ? NONE : getNextList(first));
+        if (first == NONE) {
+            subjects.setFirstList(subject, kind, list);
+        } else {
+            cells.setInt(first + NEXT_LIST, list);
+            cells.setInt(link, list + 1);
+        }
         return list;
     }
 }

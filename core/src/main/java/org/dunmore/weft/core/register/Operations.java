@@ -124,6 +124,10 @@ final class Operations {
         return write != NONE && !hasFlag(write, NULL_FLAG);
     }
 
+    boolean writesOwnLevel(int operation) {
+        return getKind(operation) == OperationKind.LEVEL && getSubject(operation) == getSender(operation);
+    }
+
     int getSubject(int operation) {
         return getField(operation, SUBJECT);
     }

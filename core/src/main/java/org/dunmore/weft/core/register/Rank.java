@@ -88,7 +88,7 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         if (kind != OperationKind.LEVEL) {
             return kind == OperationKind.JOIN ? JOIN_PHASE : DEFAULT_PHASE;
         }
-        if (operations.getSubject(operation) == operations.getSender(operation)) {
+        if (operations.writesOwnLevel(operation)) {
             return OWN_LEVEL_PHASE;
         }
         return operations.hasLevel(operation) && operations.getValue(operation) == level

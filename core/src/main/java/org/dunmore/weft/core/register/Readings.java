@@ -146,7 +146,7 @@ final class Readings {
         }
         var _ = hasRival(subject, ListKind.VALUES, base, rival -> {
             long oldValue = value;
-            if (purpose != Purpose.TARGET_LEVEL || operations.getSender(rival) != subject) {
+            if (operations.getSender(rival) != subject || !(purpose == Purpose.TARGET_LEVEL || reader.writesOwnLevel())) {
                 addWrite(rival, subject, defaultProperty, purpose);
             }
             if (value != oldValue) {

@@ -195,7 +195,7 @@ public final class RegisterLevels implements Levels {
     }
 
     /** Returns the value of a property or a threshold, without that of any other entry as a default. */
-    private long getOwnValue(int subject) {
+    long getOwnValue(int subject) {
         int winner = getWinner(subject);
         return winner == NONE ? getAbsentValue(subject) : operations.getValue(winner);
     }

@@ -19,6 +19,7 @@ final class ResolutionEditor {
     private final PersistentIntArray.Editor validBits;
     private final PersistentIntArray.Editor winners;
     private final PersistentIntArray.Editor entryWinners;
+    private boolean hasNewDecisions;
 
     ResolutionEditor(Resolution base, PersistentBitSet events) {
         this.base = base;
@@ -48,6 +49,7 @@ final class ResolutionEditor {
             return;
         }
         graph.steps.addSteps(2);
+        hasNewDecisions = true;
         decisions.set(operation, decision);
         int bitIndex = operations.getBitIndex(operation);
         int word = validBits.get(bitIndex / Integer.SIZE);
@@ -68,39 +70,59 @@ final class ResolutionEditor {
         }
     }
 
-    /** Sets the winner of {@code register} from the decisions, which must be complete. */
-    void selectWinner(int register) {
+    /**
+     * Sets the winner of {@code register} from the decisions, which must be complete.
+     *
+     * @param changedWrites the writes that may be valid in only one of this resolution and its base
+     */
+    void selectWinner(int register, IntList changedWrites) {
         RegisterField field = RegisterField.ALL.get(register % RegisterField.COUNT);
-        Int2IntMap lastWritesByChain = new Int2IntOpenHashMap();
-        graph.steps.addSteps(16);
-        for (ListKind kind : field.lists) {
-            for (int list = graph.lists.getFirstList(register / RegisterField.COUNT, kind);
-                    list != NONE;
-                    list = graph.lists.getNextList(list)) {
-                int write = findLastValidWrite(list, field);
-                if (write != NONE) {
-                    graph.steps.addSteps(4);
-                    lastWritesByChain.mergeInt(graph.ancestry.getChain(operations.getEvent(write)), write, Math::max);
+        int winner = deriveWinner(base.getWinner(register), changedWrites, field);
+        if (winner == NONE) {
+            IntList lastWrites = new IntArrayList();
+            for (ListKind kind : field.lists) {
+                for (int list = graph.lists.getFirstList(register / RegisterField.COUNT, kind); list != NONE; list = graph.lists.getNextList(list)) {
+                    lastWrites.add(findLastValidWrite(list, field));
                 }
             }
+            winner = findBestHead(lastWrites, field);
         }
-        IntList heads = new IntArrayList(lastWritesByChain.values());
-        graph.ancestry.retainMaximalItems(heads, operations::getEvent);
-        setWinner(
-                register,
-                heads.intStream()
-                        .reduce((left, right) -> selectHead(left, right, field))
-                        .orElse(NONE));
+        setWinner(register, winner);
     }
 
     Resolution buildResolution() {
-        return new Resolution(
-                graph,
-                events,
-                decisions.build(),
-                validBits.build(),
-                winners.build(),
-                base.getLevels().replaceWinners(entryWinners.build()));
+        return new Resolution(graph, events, hasNewDecisions ? decisions.build() : base.decisions, hasNewDecisions ? validBits.build() : base.validBits, winners.build(), base.getLevels().replaceWinners(entryWinners.build()));
+    }
+
+    /** Returns the new winner if the register's other writes, which can be on thousands of forks, cannot matter. Otherwise NONE. */
+    private int deriveWinner(int oldWinner, IntList changedWrites, RegisterField field) {
+        if (!isValidWrite(oldWinner)) {
+            return NONE;
+        }
+        boolean hasOneValue = field == RegisterField.PROFILE || operations.getKind(oldWinner) == OperationKind.SETTING;
+        if (!hasOneValue && changedWrites.intStream().anyMatch(write -> base.events.contains(operations.getEvent(write)))) {
+            return NONE;
+        }
+        int head = findBestHead(changedWrites, field);
+        if (head != NONE && selectHead(head, oldWinner, field) == head) {
+            return head;
+        }
+        return changedWrites.intStream().anyMatch(write -> isValidWrite(write) && graph.isAncestor(oldWinner, write)) ? NONE : oldWinner;
+    }
+
+    /** Returns the winner among the valid elements of {@code writes}, or NONE. */
+    private int findBestHead(IntList writes, RegisterField field) {
+        graph.steps.addSteps(16 + 4 * writes.size());
+        Int2IntMap lastWritesByChain = new Int2IntOpenHashMap();
+        writes.intStream().filter(this::isValidWrite)
+                .forEach(write -> lastWritesByChain.mergeInt(graph.ancestry.getChain(operations.getEvent(write)), write, Math::max));
+        IntList heads = new IntArrayList(lastWritesByChain.values());
+        graph.ancestry.retainMaximalItems(heads, operations::getEvent);
+        return heads.intStream().reduce((left, right) -> selectHead(left, right, field)).orElse(NONE);
+    }
+
+    private boolean isValidWrite(int write) {
+        return write != NONE && includesOperation(write) && Rank.getStatus(getDecision(write)) == OperationStatus.VALID;
     }
 
     private int selectHead(int left, int right, RegisterField field) {

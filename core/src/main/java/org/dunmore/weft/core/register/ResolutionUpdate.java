@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.register;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import static org.dunmore.weft.core.register.Operations.NONE;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -36,7 +38,9 @@ public final class ResolutionUpdate {
     private final Deque<Notice> notices = new ArrayDeque<>();
     private final PriorityQueue<Item> queue;
     private final IntSet queuedOperations = new IntOpenHashSet();
-    private final IntLinkedOpenHashSet changedRegisters = new IntLinkedOpenHashSet();
+
+    /** By register. */
+    private final Int2ObjectLinkedOpenHashMap<IntList> changedWrites = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By list of readers: the index from which on they have had a notice with that effect. */
     private final Map<Effect, Int2IntMap> noticeStarts = new EnumMap<>(Effect.class);
@@ -109,8 +113,8 @@ public final class ResolutionUpdate {
             deliverNotice(notices.remove());
         } else if (!queue.isEmpty()) {
             examineItem(queue.remove());
-        } else if (!changedRegisters.isEmpty()) {
-            editor.selectWinner(changedRegisters.removeLastInt());
+        } else if (!changedWrites.isEmpty()) {
+            editor.selectWinner(changedWrites.lastIntKey(), changedWrites.removeLast());
         } else {
             return false;
         }
@@ -250,7 +254,7 @@ public final class ResolutionUpdate {
         OperationKind kind = operations.getKind(write);
         for (RegisterField field : RegisterField.ALL) {
             if (kind.writesField(field)) {
-                changedRegisters.add(field.getRegister(operations.getSubject(write)));
+                changedWrites.computeIfAbsent(field.getRegister(operations.getSubject(write)), _ -> new IntArrayList(1)).add(write);
             }
         }
         if (kind.canRevoke()) {

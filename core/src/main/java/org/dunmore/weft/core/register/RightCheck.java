@@ -72,15 +72,15 @@ public final class RightCheck {
     }
 
     /** Returns whether the event, a redaction of another user's event, keeps its right. */
-    public boolean permitsRedaction(boolean needsRedactLevel) {
-        return permitsRedaction(new FinalDecisions(current, current.events), needsRedactLevel);
+    public boolean permitsRedaction() {
+        return permitsRedaction(new FinalDecisions(current, current.events));
     }
 
-    private boolean permitsRedaction(Decisions decisions, boolean needsRedactLevel) {
+    private boolean permitsRedaction(Decisions decisions) {
         Readings readings = new Readings(graph, decisions, new Lineages(graph, decisions), reader, _ -> {});
         return permitsType(decisions, readings, EventTypes.REDACTION, false)
                 && !readings.hasRival(sender, ListKind.LEAVES, getJoin(), _ -> true)
-                && (!needsRedactLevel
+                && (initialLevel < before.getLevels().getOwnValue(Subjects.REDACT)
                         || readings.readSenderLevel(sender, initialLevel) >= readings.readThreshold(Subjects.REDACT));
     }
 
@@ -88,10 +88,10 @@ public final class RightCheck {
      * Returns whether the event, a redaction, or a grant that it depends on would be canceled if all stored operations outside its
      * past were valid. A true result never becomes false.
      */
-    public boolean isContested(boolean needsRedactLevel) {
+    public boolean isContested() {
         Decisions decisions = new FinalDecisions(before, current.events);
         OperationCheck check = new OperationCheck(graph, decisions, new Lineages(graph, decisions), _ -> {});
-        return !permitsRedaction(decisions, needsRedactLevel)
+        return !permitsRedaction(decisions)
                 || searchOperations(
                         streamOwnGrants(EventTypes.REDACTION),
                         this::streamGrants,

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.state;
 
+import java.util.stream.IntStream;
+import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegisterStates implements FrontierStates {
     private static final int MAX_CACHED_STATES = 1024;
+    private static final int MAX_CHECKPOINTS = 32;
+    private static final int CHECKPOINT_INTERVAL = 4096;
     private static final int MAX_ANCHORS = 8;
     private static final int MAX_PENDING_UPDATES = 2;
     private static final int MAX_EXAMINED_ELEMENTS = 4;
@@ -43,6 +47,9 @@ final class RegisterStates implements FrontierStates {
     private final RegisterGraph graph;
     private final Snapshot emptySnapshot;
     private final FrontierCache<Snapshot> snapshots;
+
+    /** Committed states for reading old history, by their number of events divided by {@link #CHECKPOINT_INTERVAL}. */
+    private final FrontierCache<Snapshot> checkpoints;
 
     /** Recent states that are far apart, such as those of the sides of a split. The most recent is first. */
     private final List<Snapshot> anchors = new ArrayList<>(1);
@@ -87,8 +94,9 @@ final class RegisterStates implements FrontierStates {
         largest = emptySnapshot;
         largestCommitted = emptySnapshot;
         // A state that shares nothing takes under 32 bytes a key and 6 an event.
-        snapshots = new FrontierCache<>(
-                events, table, MAX_CACHED_STATES, () -> 32 * events.keys.size() + 6 * events.size(), emptySnapshot);
+        IntSupplier maxSnapshotBytes = () -> 32 * events.keys.size() + 6 * events.size();
+        snapshots = new FrontierCache<>(events, table, MAX_CACHED_STATES, maxSnapshotBytes, emptySnapshot);
+        checkpoints = new FrontierCache<>(events, table, MAX_CHECKPOINTS, maxSnapshotBytes, emptySnapshot);
     }
 
     long getWorkCount() {
@@ -138,6 +146,11 @@ final class RegisterStates implements FrontierStates {
             committedEventCount = graph.getEventCount();
         }
         largestCommitted = largest;
+        for (Snapshot anchor : anchors) {
+            if (checkpoints.get(anchor.eventCount / CHECKPOINT_INTERVAL) == null) {
+                checkpoints.put(anchor.eventCount / CHECKPOINT_INTERVAL, anchor);
+            }
+        }
         if (graph.getWorkCount() - savedWorkCount >= SAVE_INTERVAL_MICROSECONDS
                 && largest.frontier != StateGraph.EMPTY_FRONTIER) {
             savedWorkCount = graph.getWorkCount();
@@ -188,7 +201,9 @@ final class RegisterStates implements FrontierStates {
                 .filter(Objects::nonNull)
                 .forEach(candidates::add);
         Snapshot nearest = emptySnapshot;
-        int minDistance = measureDistance(PersistentBitSet.EMPTY, target, Integer.MAX_VALUE);
+        int eventCount = measureDistance(PersistentBitSet.EMPTY, target, Integer.MAX_VALUE);
+        IntStream.of(0, 1).mapToObj(offset -> checkpoints.get(eventCount / CHECKPOINT_INTERVAL + offset)).filter(Objects::nonNull).forEach(candidates::add);
+        int minDistance = eventCount;
         for (Snapshot candidate : candidates) {
             int distance = measureDistance(candidate.resolution.getEvents(), target, minDistance);
             if (distance < minDistance) {

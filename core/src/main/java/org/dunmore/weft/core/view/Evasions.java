@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.view;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,27 +60,35 @@ final class Evasions {
                 && room.getStateGraph().ignoresEvent(event.getFrontierBefore(), cause)) {
             return cause;
         }
-        RightCheck check = views.getView(room).getRevocations().createRightCheck(event);
-        if (check != null) {
-            StateGraph graph = room.getStateGraph();
-            int index = check.findRevocation(
-                    event.getType(),
-                    event.isState(),
-                    other -> moderatorFilter.test(graph.getEvent(other).getSender()));
-            return index < 0 ? null : graph.getEvent(index);
-        }
         if (searchFrontier != room.getCurrentFrontier() || searches.size() == MAX_CACHED_SEARCHES) {
             searchFrontier = room.getCurrentFrontier();
             searches.clear();
         }
         return searches.computeIfAbsent(
-                        new SearchKey(right, event.getFrontierBefore()), _ -> findOverriddenRevocation(event, right))
+                        new SearchKey(right, event.getFrontierBefore()), _ -> hasRegisters() ? findRegisterRevocation(event, right) : findOverriddenRevocation(event, right))
                 .orElse(null);
     }
 
     /** Returns a counter of the work of all searches and of the room's state graph, in units of about one microsecond. */
     long getWorkCount() {
         return room.getStateGraph().getWorkCount() + candidateCount + demotions.getVisitedEventCount();
+    }
+
+    private boolean hasRegisters() {
+        return room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2;
+    }
+
+    /** The result need not name the sender: it can be a ban of the user who promoted or invited them. */
+    private Optional<StateEvent> findRegisterRevocation(StoredEvent event, Demotions.SendRight right) {
+        RoomState state = room.getCurrentState();
+        boolean hasRight = state.getMembership(right.userId()) == Membership.JOIN && (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state));
+if (hasRight || event.getFrontierBefore() == StateGraph.EMPTY_FRONTIER) {
+            return Optional.empty();
+        }
+        StateGraph graph = room.getStateGraph();
+        int index = requireNonNull(graph.createRightCheck(event.getFrontierBefore(), right.userId(), room.getCurrentFrontier(), _ -> false))
+                .findRevocation(right.type(), right.isState(), other -> moderatorFilter.test(graph.getEvent(other).getSender()));
+        return index < 0 ? Optional.empty() : Optional.of(graph.getEvent(index));
     }
 
     private Optional<StateEvent> findOverriddenRevocation(StoredEvent event, Demotions.SendRight right) {
@@ -121,7 +130,7 @@ final class Evasions {
         if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        if (room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2
+        if (hasRegisters()
                 || right.type().equals(EventTypes.MEMBER)
                 || right.isGrantedBy(state)) {
             return null;

@@ -138,7 +138,7 @@ public final class Redactions {
     private boolean keepsRight(StoredEvent redaction, boolean needsRedactLevel) {
         RightCheck check = revocations.createRightCheck(redaction);
         return check != null
-                ? check.permitsRedaction(needsRedactLevel)
+                ? check.permitsRedaction()
                 : (!needsRedactLevel || precedesLossOfPower(redaction)) && !revocations.isCanceled(redaction);
     }
 
@@ -158,7 +158,7 @@ public final class Redactions {
         }
         RightCheck check = revocations.createRightCheck(redaction);
         boolean hasRevocation = check != null
-                ? check.isContested(!isSameServer(room, redaction, target))
+                ? check.isContested()
                 : revocations.hasConcurrentRevocation(redaction) || revocations.hasRevokedGrantor(redaction);
         return hasRevocation || seals.hasConcurrentSeal(redaction);
     }

@@ -293,7 +293,7 @@ final class ReferenceRegisters {
         long targetLevel = readValue(reader, reader.target, Purpose.TARGET);
         return targetLevel < level || (targetLevel == level && reader.value == level && !reader.isNull())
                 ? Status.VALID
-                : Status.OVERRIDDEN;
+                : exceeds.test(USERS_DEFAULT) ? Status.OVERRIDDEN : Status.CANCELED;
     }
 
     private static Stream<String> streamSealedEntries(String stateKey) {
@@ -345,6 +345,7 @@ final class ReferenceRegisters {
     }
 
     private LongStream streamReading(Operation reader, String entry, Purpose purpose) {
+        boolean omitsOwnWrites = purpose == Purpose.TARGET || (reader.kind == Kind.LEVEL && reader.target.equals(reader.sender));
         boolean acceptsOverridden = purpose == Purpose.SENDER || purpose == Purpose.QUEUE;
         Operation base = reader.findInLineage(
                 entry,
@@ -354,7 +355,7 @@ final class ReferenceRegisters {
                         Stream.of(base)
                                 .filter(_ -> base == null || purpose == Purpose.QUEUE || statuses.containsKey(base)),
                         streamRivals(reader, entry, base)
-                                .filter(rival -> purpose != Purpose.TARGET || !rival.sender.equals(entry)))
+                                .filter(rival -> !omitsOwnWrites || !rival.sender.equals(entry)))
                 .flatMapToLong(write -> {
                     if (write != null && !write.isNull()) {
                         return LongStream.of(write.value);

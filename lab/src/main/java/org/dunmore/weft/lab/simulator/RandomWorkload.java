@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -305,7 +306,7 @@ final class RandomWorkload {
         if (room == null || current == null) {
             return user.sendMessage(roomId);
         }
-        ObjectNode content = requireNonNull(
+        ObjectNode content = room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2 ? Json.MAPPER.createObjectNode() : requireNonNull(
                 Json.parseObject(room.getEvent(current.getPosition()).getBody().content()));
         content.withObjectProperty("users").put(target.id(), 25 * random.nextInt(-1, 5));
         return sendState(user, roomId, EventTypes.POWER_LEVELS, content.toString());

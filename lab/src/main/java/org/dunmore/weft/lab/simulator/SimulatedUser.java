@@ -1,5 +1,8 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.auth.LevelDelta;
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -40,7 +43,7 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
                     RoomRegistry rooms = node.getRooms();
                     Room room = rooms.createRoom(id, content.getBytes(UTF_8));
                     rooms.authorEvent(room, createMemberBody(this, "join"));
-                    rooms.authorEvent(room, createPowerLevelsBody(Map.of()));
+                    rooms.authorEvent(room, createPowerLevelsBody(room, Map.of()));
                     rooms.authorEvent(
                             room, createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"" + joinRule + "\"}"));
                     return new Result(room, room.getLength() - 1);
@@ -88,7 +91,7 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
 
     /** Replaces all users' power levels. The creator must not be listed. */
     public CompletableFuture<EventId> setPowerLevels(RoomId roomId, Map<SimulatedUser, Integer> levels) {
-        return sendEvents(roomId, List.of(createPowerLevelsBody(levels)));
+        return sendEvents(roomId, List.of(createPowerLevelsBody(server.findRoom(roomId), levels)));
     }
 
     public CompletableFuture<EventId> sendMessage(RoomId roomId) {
@@ -178,11 +181,15 @@ public record SimulatedUser(Simulation simulation, SimulatedServer server, Strin
         return createBody(EventTypes.MEMBER, target.id, "{\"membership\":\"" + membership + "\"}");
     }
 
-    private EventBody createPowerLevelsBody(Map<SimulatedUser, Integer> levels) {
-        String users = levels.entrySet().stream()
-                .map(entry -> "\"" + entry.getKey().id + "\":" + entry.getValue())
-                .sorted()
-                .collect(Collectors.joining(","));
-        return createBody(EventTypes.POWER_LEVELS, "", "{\"users\":{" + users + "}}");
+    /** In a room of registers, the content must name each user whose entry it removes. */
+    private EventBody createPowerLevelsBody(@Nullable Room room, Map<SimulatedUser, Integer> levels) {
+        Map<String, @Nullable Integer> entries = new TreeMap<>();
+        if (room != null) {
+            room.getCurrentState().listLevelEntries().stream()
+                    .filter(entry -> entry.section().equals(LevelDelta.USERS))
+                    .forEach(entry -> entries.put(entry.name(), null));
+        }
+        levels.forEach((user, level) -> entries.put(user.id, level));
+        return createBody(EventTypes.POWER_LEVELS, "", Json.MAPPER.writeValueAsString(Map.of("users", entries)));
     }
 }

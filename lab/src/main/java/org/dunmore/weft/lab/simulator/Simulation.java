@@ -55,7 +55,7 @@ public final class Simulation {
     private Duration erasureQuarantine = Duration.ofSeconds(5);
 
     private @Nullable Consumer<String> traceOutput;
-    private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_1"));
+    private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_2"));
     boolean serverLogsEnabled;
 
     /** Creates servers that are not yet started, on one local network. */

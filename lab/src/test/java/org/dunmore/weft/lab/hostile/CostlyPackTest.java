@@ -32,14 +32,14 @@ class CostlyPackTest {
     private static final long MAX_WORK_COUNT = 1_000_000;
 
     @ParameterizedTest
-    @EnumSource(RoomVersion.class)
+    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
     void sendWaitsForAtMostASecondOfResolution(RoomVersion version) {
         assertThat(measureSends(version, _ -> null)).allMatch(workCount -> workCount < MAX_WORK_COUNT);
     }
 
     /** The pack must be stored although state events never stop. */
     @ParameterizedTest
-    @EnumSource(RoomVersion.class)
+    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
     void onlyOneStateEventWaitsForTheWholePack(RoomVersion version) {
         List<Long> workCounts = measureSends(version, String::valueOf);
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -17,11 +19,12 @@ class RandomRunTest {
                 .isZero();
     }
 
-    @Test
-    void keepsPromisesInRoomsOfVersion12() {
+    @ParameterizedTest
+    @EnumSource(names = {"MATRIX_12", "WEFT_1"})
+    void keepsPromisesInRoomsOfEarlierVersions(RoomVersion version) {
         for (long seed = 1; seed <= 300; seed++) {
             RandomRun run = new RandomRun(seed);
-            run.getSimulation().setRoomVersion(RoomVersion.MATRIX_12);
+            run.getSimulation().setRoomVersion(version);
             assertThatCode(run::runSeed).as("seed %d", seed).doesNotThrowAnyException();
         }
     }

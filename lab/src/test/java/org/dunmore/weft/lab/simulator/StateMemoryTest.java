@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,8 @@ class StateMemoryTest {
     @ParameterizedTest
     @ValueSource(strings = {"events", "notifications", "users"})
     void powerLevelsWithNewNamesTakeBoundedHeap(String propertyName) {
+        // Registers keep all names, and so refuse this many.
+        fixture = createFixture(simulation -> simulation.setRoomVersion(RoomVersion.WEFT_1));
         assertBoundedGrowth(
                 LEVELS_EVENT_COUNT,
                 1,

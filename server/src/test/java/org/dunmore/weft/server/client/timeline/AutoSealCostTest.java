@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,10 @@ class AutoSealCostTest extends TwoServerRoom {
 
     /** Two times the limit of a poll, in the state graph's units of about one microsecond. */
     private static final long MAX_WORK_PER_POLL = 100_000;
+
+    AutoSealCostTest() {
+        super(RoomVersion.WEFT_1);
+    }
 
     /** If the first event raises {@code events_default}, the search for that demotion reads every later table. */
     @ParameterizedTest

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -21,12 +23,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** East never fetches West's events, as a server that ignores them. Each test answers the probes itself. */
+@ParameterizedClass
+@EnumSource(value = RoomVersion.class, names = {"WEFT_1", "WEFT_2"})
 class AutoSealTest extends TwoServerRoom {
     private static final int CONTRADICTION_COUNT = 4;
     private static final int UNEXPLAINED_ARRIVAL_COUNT = 60;
     private static final String PADDED_TEXT = "x".repeat(20_000);
 
     private long connectionId = 1;
+
+    AutoSealTest(RoomVersion version) {
+        super(version);
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"ban", "kick", "demotion", "threshold"})
@@ -45,6 +53,7 @@ class AutoSealTest extends TwoServerRoom {
 
     @Test
     void sealsAUserWhoPostsUnderAPromotionThatLostItsKey() {
+        room = creator.createRoom(RoomVersion.WEFT_1, alice, bob, carol);
         String levels = "{'events_default':10,'users':{'%s':100,'%s':%d}}";
         creator.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 0));
         healServers();
@@ -59,6 +68,16 @@ class AutoSealTest extends TwoServerRoom {
     @Test
     @ExpectedToFail("the messages follow all winning power levels, and the ban that they ignore names another user")
     void sealsAUserWhoPostsUnderAPromotionThatABanCanceled() {
+        assertSealUnderCanceledPromotion(RoomVersion.WEFT_1);
+    }
+
+    @Test
+    void sealsAUserWhoPostsUnderARegisterWriteThatABanCanceled() {
+        assertSealUnderCanceledPromotion(RoomVersion.WEFT_2);
+    }
+
+    private void assertSealUnderCanceledPromotion(RoomVersion version) {
+        room = creator.createRoom(version, alice, bob, carol);
         String levels = "{'events_default':10,'users':{'%s':100,'%s':%d}}";
         creator.setState(room, EventTypes.POWER_LEVELS, "", levels.formatted(carol.id(), bob.id(), 0));
         healServers();

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.dunmore.weft.core.auth.RoomVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,8 +19,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
+@ParameterizedClass
+@EnumSource(value = RoomVersion.class, names = {"WEFT_1", "WEFT_2"})
 class CanceledRedactionTest extends TwoServerRoom {
     private final EventId target = alice.sendText(room, "kept");
+
+    CanceledRedactionTest(RoomVersion version) {
+        super(version);
+    }
 
     @BeforeEach
     void promoteModerators() {
@@ -182,6 +191,7 @@ class CanceledRedactionTest extends TwoServerRoom {
     @Test
     void onlyValidRedactionBlanksRoomNameInInvites() {
         EventId name = creator.setState(room, "m.room.name", "", "{'name':'Clinic'}");
+        creator.setLevel(room, bob, 0);
         creator.setLevel(room, carol, 50);
         healServers();
         bob.redactEvent(room, name);

@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.dunmore.weft.core.auth.RoomVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /** Concurrent bans, demotions, seals and redactions on three servers end in one history and one state. */
+@ParameterizedClass
+@EnumSource(value = RoomVersion.class, names = {"WEFT_1", "WEFT_2"})
 class ConvergenceTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.view.seeds", 40);
 
@@ -36,12 +41,15 @@ class ConvergenceTest {
             .flatMap(server -> Stream.of(server.getUser("one"), server.getUser("two")))
             .toList();
     private final TestUser creator = servers.getFirst().getUser("creator");
-    private final RoomId room = creator.createRoom(
-            Stream.concat(observers.stream(), actors.stream()).toArray(TestUser[]::new));
+    private final RoomId room;
     private final List<EventId> messageIds = new ArrayList<>();
 
     /** The creator's bans, kicks and demotions, which nothing can cancel, with their targets. */
     private final List<Map.Entry<EventId, String>> revocations = new ArrayList<>();
+
+    ConvergenceTest(RoomVersion version) {
+        room = creator.createRoom(version, Stream.concat(observers.stream(), actors.stream()).toArray(TestUser[]::new));
+    }
 
     static IntStream getSeeds() {
         return IntStream.range(0, SEED_COUNT);
@@ -136,9 +144,17 @@ class ConvergenceTest {
             assertThat(redactions)
                     .filteredOn(
                             redaction -> redaction.getSender().equals(entry.getValue()) && !past.contains(redaction))
+                    .filteredOn(redaction -> dependsOnRevocation(stored, redaction, revocation))
                     .allMatch(redaction -> EventSet.computeCausalPast(stored, redaction.getPosition())
                             .contains(revocation));
         });
+    }
+
+    /** With registers, a demotion spares a redaction within one server whose sender lacked the redact level anyway. */
+    private static boolean dependsOnRevocation(Room stored, StoredEvent redaction, StoredEvent revocation) {
+        return stored.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2
+                || revocation.getType().equals(EventTypes.MEMBER)
+                || stored.getState(redaction.getFrontierBefore()).getPowerLevels().permitsRedaction(redaction.getSender());
     }
 
     private void assertRestoredRightsApproveNothing() {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.core.event.EventTypes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -88,7 +89,7 @@ final class SyncClient {
     /** Asserts that the client's state is what /state serves, apart from the keys that the server emptied. */
     void assertStateIsCurrent() {
         List<JsonNode> events = stateByKey.values().stream()
-                .filter(event -> !event.get("unsigned").has("org.dunmore.weft.synthetic"))
+                .filter(event -> !event.get("unsigned").has("org.dunmore.weft.synthetic") || event.get("type").stringValue().equals(EventTypes.POWER_LEVELS))
                 .toList();
         assertThat(TestUser.listIds(events))
                 .containsExactlyInAnyOrderElementsOf(

@@ -85,7 +85,7 @@ record TestUser(TestServer server, String id) {
 
     /** Creates a public room, and joins it and {@code members}, whose servers then all hold it. */
     RoomId createRoom(TestUser... members) {
-        return createRoom(RoomVersion.WEFT_1, members);
+        return createRoom(RoomVersion.WEFT_2, members);
     }
 
     RoomId createRoom(RoomVersion version, TestUser... members) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.dunmore.weft.core.event.RoomId;
@@ -12,7 +13,15 @@ abstract class TwoServerRoom {
     final TestUser alice = west.getUser("alice");
     final TestUser bob = east.getUser("bob");
     final TestUser carol = east.getUser("carol");
-    RoomId room = creator.createRoom(alice, bob, carol);
+    RoomId room;
+
+    TwoServerRoom() {
+        this(RoomVersion.WEFT_2);
+    }
+
+    TwoServerRoom(RoomVersion version) {
+        room = creator.createRoom(version, alice, bob, carol);
+    }
 
     /** Exchanges all events, and sets both clocks to the later one. */
     void healServers() {

@@ -1,0 +1,38 @@
+package org.dunmore.weft.core.state;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.dunmore.weft.core.state.RegisterBenchmark.Workload;
+
+class RegisterCostTest {
+    /** The larger history has four times as many events. */
+    @ParameterizedTest
+    @CsvSource({"GAP, 6", "INVITE_CHAIN, 6", "LIVE, 1.5"})
+    void workGrowsOnlyWithTheAffectedOperations(Workload workload, double maxGrowth) {
+        RegisterBenchmark small = new RegisterBenchmark(workload, 5000);
+        RegisterBenchmark large = new RegisterBenchmark(workload, 20_000);
+
+        assertThat((double) large.workCount).isLessThan(maxGrowth * small.workCount);
+        assertThat(large.maxSliceWorkCount).isLessThan(10_000);
+    }
+
+    @Test
+    void restartLoadsTheResolutionOfAHealAndContinuesFromIt() {
+        TestRoom room = new RegisterBenchmark(Workload.GAP, 20_000).room;
+        int healed = room.frontier;
+        room.frontier = FrontierTable.getSingleton(9500);
+        room.mergeBranches(healed, room.setMembership(TestRoom.CREATOR, "@user1:home", "ban"));
+
+        room.commitAndReload();
+        byte[] digest = room.getState().computeDigest();
+        long loadWorkCount = room.graph.getWorkCount();
+        room.store.listKeys(Table.REGISTER_RESOLUTIONS.createKey(1), Table.REGISTER_RESOLUTIONS.createKey(2), Integer.MAX_VALUE).forEach(room.store::delete);
+        room.commitAndReload();
+
+        assertThat(room.getState().computeDigest()).isEqualTo(digest);
+        assertThat(loadWorkCount).isLessThan(room.graph.getWorkCount() / 4);
+    }
+}
