@@ -65,6 +65,10 @@ final class EventAncestry {
         return offset / RECORD_LENGTH;
     }
 
+    int getChainCount() {
+        return chainEnds.getSize();
+    }
+
     int getChain(int event) {
         return getField(event, CHAIN);
     }

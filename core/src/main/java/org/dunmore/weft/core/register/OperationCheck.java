@@ -159,7 +159,9 @@ final class OperationCheck {
                         operations.getValue(operation),
                         operations.hasLevel(operation));
         // Any later demotion of the target binds those who use an overridden level, but a lowered default would not.
-        return failsTarget && readings.readTargetLevel(Subjects.USERS_DEFAULT) < level ? OperationStatus.OVERRIDDEN : toStatus(!failsTarget);
+        return failsTarget && readings.readTargetLevel(Subjects.USERS_DEFAULT) < level
+                ? OperationStatus.OVERRIDDEN
+                : toStatus(!failsTarget);
     }
 
     private boolean permitsOwnMembership(Readings readings, OperationKind kind, int user) {

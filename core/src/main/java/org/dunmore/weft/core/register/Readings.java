@@ -146,7 +146,8 @@ final class Readings {
         }
         var _ = hasRival(subject, ListKind.VALUES, base, rival -> {
             long oldValue = value;
-            if (operations.getSender(rival) != subject || !(purpose == Purpose.TARGET_LEVEL || reader.writesOwnLevel())) {
+            if (operations.getSender(rival) != subject
+                    || !(purpose == Purpose.TARGET_LEVEL || reader.writesOwnLevel())) {
                 addWrite(rival, subject, defaultProperty, purpose);
             }
             if (value != oldValue) {

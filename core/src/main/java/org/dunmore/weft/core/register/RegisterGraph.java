@@ -51,6 +51,11 @@ public final class RegisterGraph {
         lists = new OperationLists(arrayFactory.get(), subjects, operations, steps);
     }
 
+    /** Estimates, as a number of added events, the cost of removing a winner. Its successor is searched in every chain. */
+    public int estimateRemovalCost() {
+        return ancestry.getChainCount() / 4;
+    }
+
     public int getEventCount() {
         return operations.getEventCount();
     }

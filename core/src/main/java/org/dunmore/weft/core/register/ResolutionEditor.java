@@ -77,11 +77,15 @@ final class ResolutionEditor {
      */
     void selectWinner(int register, IntList changedWrites) {
         RegisterField field = RegisterField.ALL.get(register % RegisterField.COUNT);
-        int winner = deriveWinner(base.getWinner(register), changedWrites, field);
-        if (winner == NONE) {
+        int oldWinner = base.getWinner(register);
+        int winner =
+                oldWinner == NONE ? findBestHead(changedWrites, field) : deriveWinner(oldWinner, changedWrites, field);
+        if (winner == NONE && oldWinner != NONE) {
             IntList lastWrites = new IntArrayList();
             for (ListKind kind : field.lists) {
-                for (int list = graph.lists.getFirstList(register / RegisterField.COUNT, kind); list != NONE; list = graph.lists.getNextList(list)) {
+                for (int list = graph.lists.getFirstList(register / RegisterField.COUNT, kind);
+                        list != NONE;
+                        list = graph.lists.getNextList(list)) {
                     lastWrites.add(findLastValidWrite(list, field));
                 }
             }
@@ -91,7 +95,13 @@ final class ResolutionEditor {
     }
 
     Resolution buildResolution() {
-        return new Resolution(graph, events, hasNewDecisions ? decisions.build() : base.decisions, hasNewDecisions ? validBits.build() : base.validBits, winners.build(), base.getLevels().replaceWinners(entryWinners.build()));
+        return new Resolution(
+                graph,
+                events,
+                hasNewDecisions ? decisions.build() : base.decisions,
+                hasNewDecisions ? validBits.build() : base.validBits,
+                winners.build(),
+                base.getLevels().replaceWinners(entryWinners.build()));
     }
 
     /** Returns the new winner if the register's other writes, which can be on thousands of forks, cannot matter. Otherwise NONE. */
@@ -100,25 +110,32 @@ final class ResolutionEditor {
             return NONE;
         }
         boolean hasOneValue = field == RegisterField.PROFILE || operations.getKind(oldWinner) == OperationKind.SETTING;
-        if (!hasOneValue && changedWrites.intStream().anyMatch(write -> base.events.contains(operations.getEvent(write)))) {
+        if (!hasOneValue
+                && changedWrites.intStream().anyMatch(write -> base.events.contains(operations.getEvent(write)))) {
             return NONE;
         }
         int head = findBestHead(changedWrites, field);
         if (head != NONE && selectHead(head, oldWinner, field) == head) {
             return head;
         }
-        return changedWrites.intStream().anyMatch(write -> isValidWrite(write) && graph.isAncestor(oldWinner, write)) ? NONE : oldWinner;
+        return changedWrites.intStream().anyMatch(write -> isValidWrite(write) && graph.isAncestor(oldWinner, write))
+                ? NONE
+                : oldWinner;
     }
 
     /** Returns the winner among the valid elements of {@code writes}, or NONE. */
     private int findBestHead(IntList writes, RegisterField field) {
         graph.steps.addSteps(16 + 4 * writes.size());
         Int2IntMap lastWritesByChain = new Int2IntOpenHashMap();
-        writes.intStream().filter(this::isValidWrite)
-                .forEach(write -> lastWritesByChain.mergeInt(graph.ancestry.getChain(operations.getEvent(write)), write, Math::max));
+        writes.intStream()
+                .filter(this::isValidWrite)
+                .forEach(write -> lastWritesByChain.mergeInt(
+                        graph.ancestry.getChain(operations.getEvent(write)), write, Math::max));
         IntList heads = new IntArrayList(lastWritesByChain.values());
         graph.ancestry.retainMaximalItems(heads, operations::getEvent);
-        return heads.intStream().reduce((left, right) -> selectHead(left, right, field)).orElse(NONE);
+        return heads.intStream()
+                .reduce((left, right) -> selectHead(left, right, field))
+                .orElse(NONE);
     }
 
     private boolean isValidWrite(int write) {

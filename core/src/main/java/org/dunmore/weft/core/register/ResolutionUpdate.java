@@ -1,13 +1,12 @@
 package org.dunmore.weft.core.register;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntList;
 import static org.dunmore.weft.core.register.Operations.NONE;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
@@ -254,7 +253,9 @@ public final class ResolutionUpdate {
         OperationKind kind = operations.getKind(write);
         for (RegisterField field : RegisterField.ALL) {
             if (kind.writesField(field)) {
-                changedWrites.computeIfAbsent(field.getRegister(operations.getSubject(write)), _ -> new IntArrayList(1)).add(write);
+                changedWrites
+                        .computeIfAbsent(field.getRegister(operations.getSubject(write)), _ -> new IntArrayList(1))
+                        .add(write);
             }
         }
         if (kind.canRevoke()) {

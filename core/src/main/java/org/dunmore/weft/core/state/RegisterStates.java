@@ -1,7 +1,5 @@
 package org.dunmore.weft.core.state;
 
-import java.util.stream.IntStream;
-import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -10,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.event.EventBody;
@@ -32,9 +32,13 @@ final class RegisterStates implements FrontierStates {
     private static final int MAX_ANCHORS = 8;
     private static final int MAX_PENDING_UPDATES = 2;
     private static final int MAX_EXAMINED_ELEMENTS = 4;
+    private static final int MAX_EXAMINED_ANCESTORS = 32;
 
     /** A state replaces an anchor from which it differs in at most this many events. */
     private static final int ANCHOR_RADIUS = 64;
+
+    /** A server has thousands of such rooms, and derives an old state of one in a fraction of a millisecond. */
+    private static final int MAX_SMALL_ROOM_EVENTS = 64;
 
     /** Bounds the resolution work that a restart repeats. */
     private static final long SAVE_INTERVAL_MICROSECONDS = 10_000;
@@ -42,6 +46,7 @@ final class RegisterStates implements FrontierStates {
     private final KeyValueStore store;
     private final int roomNumber;
     private final AuthGraph events;
+    private final FrontierTable table;
     private final FrontierMerger merger;
     private final WorkCounter work;
     private final RegisterGraph graph;
@@ -82,6 +87,7 @@ final class RegisterStates implements FrontierStates {
         this.store = store;
         this.roomNumber = roomNumber;
         this.events = events;
+        this.table = table;
         this.merger = merger;
         this.work = work;
         graph = new RegisterGraph(pages, events::getId, () -> events.getPowerLevels(AuthGraph.NONE));
@@ -144,6 +150,9 @@ final class RegisterStates implements FrontierStates {
         if (graph.getEventCount() > committedEventCount) {
             store.put(Table.REGISTER_OPERATIONS.createKey(roomNumber, committedEventCount), graph.commitBlock());
             committedEventCount = graph.getEventCount();
+            if (committedEventCount <= MAX_SMALL_ROOM_EVENTS) {
+                snapshots.removeIf(frontier -> frontier != largest.frontier);
+            }
         }
         largestCommitted = largest;
         for (Snapshot anchor : anchors) {
@@ -197,15 +206,19 @@ final class RegisterStates implements FrontierStates {
         candidates.add(largest);
         Arrays.stream(merger.getElements(frontier))
                 .limit(MAX_EXAMINED_ELEMENTS)
-                .mapToObj(element -> snapshots.get(FrontierTable.getSingleton(element)))
+                .mapToObj(this::findAncestorSnapshot)
                 .filter(Objects::nonNull)
                 .forEach(candidates::add);
         Snapshot nearest = emptySnapshot;
         int eventCount = measureDistance(PersistentBitSet.EMPTY, target, Integer.MAX_VALUE);
-        IntStream.of(0, 1).mapToObj(offset -> checkpoints.get(eventCount / CHECKPOINT_INTERVAL + offset)).filter(Objects::nonNull).forEach(candidates::add);
+        IntStream.of(0, 1)
+                .mapToObj(offset -> checkpoints.get(eventCount / CHECKPOINT_INTERVAL + offset))
+                .filter(Objects::nonNull)
+                .forEach(candidates::add);
         int minDistance = eventCount;
         for (Snapshot candidate : candidates) {
             int distance = measureDistance(candidate.resolution.getEvents(), target, minDistance);
+            distance += distance == eventCount - candidate.eventCount ? 0 : graph.estimateRemovalCost();
             if (distance < minDistance) {
                 nearest = candidate;
                 minDistance = distance;
@@ -219,6 +232,18 @@ final class RegisterStates implements FrontierStates {
             }
         }
         return new PendingUpdate(frontier, nearest, new ResolutionUpdate(nearest.resolution, target));
+    }
+
+    /** Returns the cached state after {@code event}, or one of a near ancestor, or null. */
+    private @Nullable Snapshot findAncestorSnapshot(int event) {
+        int frontier = FrontierTable.getSingleton(event);
+        for (int count = 0; count < MAX_EXAMINED_ANCESTORS && snapshots.get(frontier) == null; count++) {
+            int newest = table.getNewestElement(frontier);
+            frontier = FrontierTable.isSingleton(frontier)
+                    ? events.getFrontierBefore(newest)
+                    : FrontierTable.getSingleton(newest);
+        }
+        return snapshots.get(frontier);
     }
 
     private ResolutionStore loadResolutionStore() {

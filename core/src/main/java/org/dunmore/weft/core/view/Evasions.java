@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +13,6 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.register.RightCheck;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
@@ -65,7 +65,10 @@ final class Evasions {
             searches.clear();
         }
         return searches.computeIfAbsent(
-                        new SearchKey(right, event.getFrontierBefore()), _ -> hasRegisters() ? findRegisterRevocation(event, right) : findOverriddenRevocation(event, right))
+                        new SearchKey(right, event.getFrontierBefore()),
+                        _ -> hasRegisters()
+                                ? findRegisterRevocation(event, right)
+                                : findOverriddenRevocation(event, right))
                 .orElse(null);
     }
 
@@ -81,13 +84,18 @@ final class Evasions {
     /** The result need not name the sender: it can be a ban of the user who promoted or invited them. */
     private Optional<StateEvent> findRegisterRevocation(StoredEvent event, Demotions.SendRight right) {
         RoomState state = room.getCurrentState();
-        boolean hasRight = state.getMembership(right.userId()) == Membership.JOIN && (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state));
-if (hasRight || event.getFrontierBefore() == StateGraph.EMPTY_FRONTIER) {
+        boolean hasRight = state.getMembership(right.userId()) == Membership.JOIN
+                && (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state));
+        if (hasRight || event.getFrontierBefore() == StateGraph.EMPTY_FRONTIER) {
             return Optional.empty();
         }
         StateGraph graph = room.getStateGraph();
-        int index = requireNonNull(graph.createRightCheck(event.getFrontierBefore(), right.userId(), room.getCurrentFrontier(), _ -> false))
-                .findRevocation(right.type(), right.isState(), other -> moderatorFilter.test(graph.getEvent(other).getSender()));
+        int index = requireNonNull(graph.createRightCheck(
+                        event.getFrontierBefore(), right.userId(), room.getCurrentFrontier(), _ -> false))
+                .findRevocation(
+                        right.type(),
+                        right.isState(),
+                        other -> moderatorFilter.test(graph.getEvent(other).getSender()));
         return index < 0 ? Optional.empty() : Optional.of(graph.getEvent(index));
     }
 
@@ -130,9 +138,7 @@ if (hasRight || event.getFrontierBefore() == StateGraph.EMPTY_FRONTIER) {
         if (removal != null && !removal.getSender().equals(sender)) {
             return removal;
         }
-        if (hasRegisters()
-                || right.type().equals(EventTypes.MEMBER)
-                || right.isGrantedBy(state)) {
+        if (hasRegisters() || right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state)) {
             return null;
         }
         StateEvent demotion = demotions.findDemotion(right);

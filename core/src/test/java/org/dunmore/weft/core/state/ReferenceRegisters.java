@@ -345,7 +345,8 @@ final class ReferenceRegisters {
     }
 
     private LongStream streamReading(Operation reader, String entry, Purpose purpose) {
-        boolean omitsOwnWrites = purpose == Purpose.TARGET || (reader.kind == Kind.LEVEL && reader.target.equals(reader.sender));
+        boolean omitsOwnWrites =
+                purpose == Purpose.TARGET || (reader.kind == Kind.LEVEL && reader.target.equals(reader.sender));
         boolean acceptsOverridden = purpose == Purpose.SENDER || purpose == Purpose.QUEUE;
         Operation base = reader.findInLineage(
                 entry,

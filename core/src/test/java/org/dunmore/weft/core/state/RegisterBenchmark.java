@@ -1,21 +1,22 @@
 package org.dunmore.weft.core.state;
 
+import static org.dunmore.weft.core.state.RegisterChange.banUser;
 import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
 import static org.dunmore.weft.core.state.RegisterChange.kickUser;
-import static org.dunmore.weft.core.state.RegisterChange.banUser;
 import static org.dunmore.weft.core.state.RegisterChange.setLevel;
 import static org.dunmore.weft.core.state.RegisterChange.setTopic;
-import java.util.Arrays;
-import org.dunmore.weft.core.event.Event;
-import org.dunmore.weft.core.event.EventBody;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
-import org.dunmore.weft.core.codec.Json;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
-import java.util.SplittableRandom;
-import java.lang.management.ManagementFactory;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Event;
+import org.dunmore.weft.core.event.EventBody;
 
 /** Large honest and hostile histories of {@code RoomVersion.WEFT_2}. The arguments are the number of events and the workloads. */
 final class RegisterBenchmark {
@@ -73,14 +74,23 @@ final class RegisterBenchmark {
     public static void main(String[] arguments) {
         for (String name : List.of(arguments).subList(1, arguments.length)) {
             RegisterBenchmark result = new RegisterBenchmark(Workload.valueOf(name), Integer.parseInt(arguments[0]));
-            System.out.printf("%s: %d ms of CPU (%d counted), longest slice %d ms (%d counted)%n",
-                    name, result.elapsedNanos / 1_000_000, result.workCount / 1000, result.maxSliceNanos / 1_000_000, result.maxSliceWorkCount / 1000);
+            System.out.printf(
+                    "%s: %d ms of CPU (%d counted), longest slice %d ms (%d counted)%n",
+                    name,
+                    result.elapsedNanos / 1_000_000,
+                    result.workCount / 1000,
+                    result.maxSliceNanos / 1_000_000,
+                    result.maxSliceWorkCount / 1000);
         }
     }
 
     private static TestRoom createRoom() {
-        TestRoom room = TestRoom.createPublicRoom(RoomVersion.WEFT_2, Event.CURRENT_FORMAT,
-                IntStream.range(0, 2 * MODERATOR_COUNT).mapToObj(RegisterBenchmark::getUserId).toArray(String[]::new));
+        TestRoom room = TestRoom.createPublicRoom(
+                RoomVersion.WEFT_2,
+                Event.CURRENT_FORMAT,
+                IntStream.range(0, 2 * MODERATOR_COUNT)
+                        .mapToObj(RegisterBenchmark::getUserId)
+                        .toArray(String[]::new));
         for (int index = 0; index < MODERATOR_COUNT; index++) {
             room.setPowerLevels("{'users':{'" + getUserId(index) + "':60}}");
         }
@@ -100,7 +110,9 @@ final class RegisterBenchmark {
             for (int start = baseCount; start < other.bodies.size(); start += PACK_LENGTH) {
                 int local = room.frontier;
                 room.frontier = remote;
-                other.bodies.subList(start, Math.min(start + PACK_LENGTH, other.bodies.size())).forEach(room::acceptEvent);
+                other.bodies
+                        .subList(start, Math.min(start + PACK_LENGTH, other.bodies.size()))
+                        .forEach(room::acceptEvent);
                 remote = room.frontier;
                 resolveMerge(local, remote);
             }
@@ -190,7 +202,8 @@ final class RegisterBenchmark {
                 case 4 -> banUser(sender, target);
                 default -> kickUser(sender, target);
             };
-            body = (side.getState().getMembership(sender) == Membership.JOIN ? change : joinRoom(sender)).createBody(Json.MAPPER.createObjectNode());
+            body = (side.getState().getMembership(sender) == Membership.JOIN ? change : joinRoom(sender))
+                    .createBody(Json.MAPPER.createObjectNode());
         } while (side.findViolation(body) != null);
         side.acceptEvent(body);
         side.graph.commit();

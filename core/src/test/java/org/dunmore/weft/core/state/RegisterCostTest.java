@@ -1,11 +1,12 @@
 package org.dunmore.weft.core.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.state.RegisterBenchmark.Workload;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.dunmore.weft.core.state.RegisterBenchmark.Workload;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RegisterCostTest {
     /** The larger history has four times as many events. */
@@ -29,7 +30,12 @@ class RegisterCostTest {
         room.commitAndReload();
         byte[] digest = room.getState().computeDigest();
         long loadWorkCount = room.graph.getWorkCount();
-        room.store.listKeys(Table.REGISTER_RESOLUTIONS.createKey(1), Table.REGISTER_RESOLUTIONS.createKey(2), Integer.MAX_VALUE).forEach(room.store::delete);
+        room.store
+                .listKeys(
+                        Table.REGISTER_RESOLUTIONS.createKey(1),
+                        Table.REGISTER_RESOLUTIONS.createKey(2),
+                        Integer.MAX_VALUE)
+                .forEach(room.store::delete);
         room.commitAndReload();
 
         assertThat(room.getState().computeDigest()).isEqualTo(digest);

@@ -1,13 +1,15 @@
 package org.dunmore.weft.core.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** The acceptance of power levels events in {@code RoomVersion.WEFT_2}. */
 class RegisterDeltaTest {
     private static final String SENDER = "@sender:a";
@@ -66,7 +68,8 @@ class RegisterDeltaTest {
             room.setPowerLevels("{'events':{'" + longName + index + "':0}}");
         }
 
-        assertThat(room.findViolation(TestEvents.createBody(SENDER, EventTypes.POWER_LEVELS, "", "{'events':{'" + longName + "':0}}")))
+        assertThat(room.findViolation(TestEvents.createBody(
+                        SENDER, EventTypes.POWER_LEVELS, "", "{'events':{'" + longName + "':0}}")))
                 .contains("cannot exceed 262144 bytes");
     }
 }

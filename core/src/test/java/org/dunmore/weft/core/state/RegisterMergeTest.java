@@ -1,37 +1,39 @@
 package org.dunmore.weft.core.state;
 
-import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.core.state.RegisterChange.ADMIN;
-import static org.dunmore.weft.core.state.RegisterChange.PEER;
-import static org.dunmore.weft.core.state.RegisterChange.DEPUTY;
-import static org.dunmore.weft.core.state.RegisterChange.MODERATOR;
-import static org.dunmore.weft.core.state.RegisterChange.SECOND_MODERATOR;
-import static org.dunmore.weft.core.state.RegisterChange.MEMBER;
 import static org.dunmore.weft.core.state.RegisterChange.BYSTANDER;
+import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
+import static org.dunmore.weft.core.state.RegisterChange.DEPUTY;
+import static org.dunmore.weft.core.state.RegisterChange.MEMBER;
+import static org.dunmore.weft.core.state.RegisterChange.MODERATOR;
+import static org.dunmore.weft.core.state.RegisterChange.PEER;
+import static org.dunmore.weft.core.state.RegisterChange.SECOND_MODERATOR;
 import static org.dunmore.weft.core.state.RegisterChange.USERS_DEFAULT;
-import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
-import static org.dunmore.weft.core.state.RegisterChange.setProfile;
-import static org.dunmore.weft.core.state.RegisterChange.leaveRoom;
-import static org.dunmore.weft.core.state.RegisterChange.knockOnRoom;
-import static org.dunmore.weft.core.state.RegisterChange.inviteUser;
-import static org.dunmore.weft.core.state.RegisterChange.kickUser;
 import static org.dunmore.weft.core.state.RegisterChange.banUser;
-import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
-import static org.dunmore.weft.core.state.RegisterChange.setSeal;
-import static org.dunmore.weft.core.state.RegisterChange.setLevel;
+import static org.dunmore.weft.core.state.RegisterChange.inviteUser;
+import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
+import static org.dunmore.weft.core.state.RegisterChange.kickUser;
+import static org.dunmore.weft.core.state.RegisterChange.knockOnRoom;
+import static org.dunmore.weft.core.state.RegisterChange.leaveRoom;
 import static org.dunmore.weft.core.state.RegisterChange.setJoinRule;
+import static org.dunmore.weft.core.state.RegisterChange.setLevel;
+import static org.dunmore.weft.core.state.RegisterChange.setProfile;
+import static org.dunmore.weft.core.state.RegisterChange.setSeal;
 import static org.dunmore.weft.core.state.RegisterChange.setTopic;
-import org.dunmore.weft.core.event.EventTypes;
-import java.util.stream.IntStream;
+import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
+
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.dunmore.weft.core.register.RightCheck;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.register.RightCheck;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Merges that the replays of earlier versions get wrong, and the limits of docs/moderation.md. The seed selects the event IDs. */
 @ParameterizedClass
 @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -112,8 +114,18 @@ class RegisterMergeTest {
     @Test
     void canceledEventDecidesNoCycle() {
         int closed = forkBase(setJoinRule(CREATOR, "invite"));
-        room.appendChain(closed, inviteUser(MEMBER, NEWCOMER), joinRoom(NEWCOMER), setLevel(ADMIN, NEWCOMER, 100), banUser(NEWCOMER, BYSTANDER));
-        room.appendChain(closed, inviteUser(BYSTANDER, GUEST), joinRoom(GUEST), setLevel(PEER, GUEST, 100), banUser(GUEST, MEMBER));
+        room.appendChain(
+                closed,
+                inviteUser(MEMBER, NEWCOMER),
+                joinRoom(NEWCOMER),
+                setLevel(ADMIN, NEWCOMER, 100),
+                banUser(NEWCOMER, BYSTANDER));
+        room.appendChain(
+                closed,
+                inviteUser(BYSTANDER, GUEST),
+                joinRoom(GUEST),
+                setLevel(PEER, GUEST, 100),
+                banUser(GUEST, MEMBER));
         forkBase(banUser(CREATOR, DEPUTY));
         byte[] digest = room.getState().computeDigest();
         room.appendChain(closed, banUser(DEPUTY, MEMBER));
@@ -127,25 +139,33 @@ class RegisterMergeTest {
     void levelsInACycleNeedTheJoinOfTheirSender() {
         int closed = forkBase(setJoinRule(CREATOR, "invite"));
         int kick = room.appendChain(closed, kickUser(ADMIN, NEWCOMER));
-int first = room.appendChain(kick, setJoinRule(ADMIN, "public"), setLevel(ADMIN, MEMBER, 100));
+        int first = room.appendChain(kick, setJoinRule(ADMIN, "public"), setLevel(ADMIN, MEMBER, 100));
         int second = room.appendChain(closed, setLevel(PEER, NEWCOMER, 100));
         room.appendAfterAll(joinRoom(NEWCOMER), setLevel(NEWCOMER, "ban", 100));
         room.appendChain(second, setJoinRule(PEER, "invite"));
         room.appendChain(first, setJoinRule(MEMBER, "public"));
 
         assertCanceled(kick);
-assertMembership(NEWCOMER, Membership.JOIN);
+        assertMembership(NEWCOMER, Membership.JOIN);
     }
 
     @Test
     void demotionThresholdAndSealHoldAfterTheirSenderHasLeft() {
-        int seal = forkBase(setLevel(DEPUTY, MODERATOR, 0), setLevel(DEPUTY, "redact", 70), setSeal(DEPUTY, "user:" + MEMBER, true));
+        int seal = forkBase(
+                setLevel(DEPUTY, MODERATOR, 0),
+                setLevel(DEPUTY, "redact", 70),
+                setSeal(DEPUTY, "user:" + MEMBER, true));
         room.appendChain(seal, leaveRoom(DEPUTY));
-        forkBase(setLevel(CREATOR, BYSTANDER, 10), setLevel(CREATOR, "redact", 60), setSeal(ADMIN, "user:" + MEMBER, true), setSeal(ADMIN, "user:" + MEMBER, false));
+        forkBase(
+                setLevel(CREATOR, BYSTANDER, 10),
+                setLevel(CREATOR, "redact", 60),
+                setSeal(ADMIN, "user:" + MEMBER, true),
+                setSeal(ADMIN, "user:" + MEMBER, false));
 
         assertLevels(Map.of(MODERATOR, 0, BYSTANDER, 10));
         assertThat(room.getState().getPowerLevels().getRedactLevel()).isEqualTo(70);
-        assertThat(room.getState().get(EventTypes.SEAL, "user:" + MEMBER).getFrontierAfter()).isEqualTo(seal);
+        assertThat(room.getState().get(EventTypes.SEAL, "user:" + MEMBER).getFrontierAfter())
+                .isEqualTo(seal);
     }
 
     @Test
@@ -191,7 +211,11 @@ assertMembership(NEWCOMER, Membership.JOIN);
     @Test
     void demotionHoldsIfTheMergedLevelsExceedOneEvent() {
         for (String server : List.of("east", "west")) {
-            room.tryAppend(base, IntStream.range(0, 2500).mapToObj(index -> setLevel(CREATOR, "@volunteer" + index + ":" + server, 1)).toList());
+            room.tryAppend(
+                    base,
+                    IntStream.range(0, 2500)
+                            .mapToObj(index -> setLevel(CREATOR, "@volunteer" + index + ":" + server, 1))
+                            .toList());
         }
         forkBase(setLevel(ADMIN, MODERATOR, 0));
 
@@ -287,7 +311,11 @@ assertMembership(NEWCOMER, Membership.JOIN);
     @Test
     void banUnderALoweredThresholdAndAPromotionHolds() {
         int shared = forkBase(setLevel(CREATOR, "state_default", 100));
-        room.appendChain(shared, setLevel(ADMIN, "state_default", 50), setLevel(MODERATOR, MEMBER, 50), banUser(MEMBER, BYSTANDER));
+        room.appendChain(
+                shared,
+                setLevel(ADMIN, "state_default", 50),
+                setLevel(MODERATOR, MEMBER, 50),
+                banUser(MEMBER, BYSTANDER));
         room.appendChain(shared, setLevel(CREATOR, DEPUTY, 60));
 
         assertCanceled();
@@ -357,7 +385,9 @@ assertMembership(NEWCOMER, Membership.JOIN);
         shared.appendChain(start, setLevel(CREATOR, ADMIN, 9000), setLevel(CREATOR, DEPUTY, 0));
         shared.appendChain(start, setLevel(PEER, ADMIN, 50), setLevel(PEER, DEPUTY, 150));
 
-        assertThat(List.of(ADMIN, DEPUTY)).map(shared.getState().getPowerLevels()::getUserLevel).containsExactly(50L, 0L);
+        assertThat(List.of(ADMIN, DEPUTY))
+                .map(shared.getState().getPowerLevels()::getUserLevel)
+                .containsExactly(50L, 0L);
         assertThat(shared.tryAppend(start, List.of(banUser(CREATOR, PEER)))).isEqualTo(RegisterHistory.REJECTED);
     }
 
@@ -366,7 +396,8 @@ assertMembership(NEWCOMER, Membership.JOIN);
         int muted = forkBase(setLevel(CREATOR, "events_default", 10));
         int promoted = room.appendChain(muted, setLevel(ADMIN, MEMBER, 50), setLevel(MEMBER, BYSTANDER, 10));
         room.appendChain(muted, setLevel(CREATOR, DEPUTY, 0));
-        assertThat(checkRight(promoted, BYSTANDER).findRevocation(EventTypes.MESSAGE, false, _ -> true)).isNegative();
+        assertThat(checkRight(promoted, BYSTANDER).findRevocation(EventTypes.MESSAGE, false, _ -> true))
+                .isNegative();
 
         int ban = room.appendChain(muted, banUser(CREATOR, ADMIN));
 
@@ -396,7 +427,10 @@ assertMembership(NEWCOMER, Membership.JOIN);
     }
 
     private void assertLevels(Map<String, Integer> expected) {
-        expected.forEach((user, level) -> assertThat(room.getState().getPowerLevels().getUserLevel(user)).as(user).isEqualTo((long) level));
+        expected.forEach(
+                (user, level) -> assertThat(room.getState().getPowerLevels().getUserLevel(user))
+                        .as(user)
+                        .isEqualTo((long) level));
     }
 
     private void assertMembership(String user, Membership expected) {
@@ -405,6 +439,8 @@ assertMembership(NEWCOMER, Membership.JOIN);
 
     /** Asserts that exactly the events with these {@code frontiersAfter} are canceled. */
     private void assertCanceled(Integer... frontiersAfter) {
-        assertThat(room.getState().listNewlyCanceled(RoomState.EMPTY)).map(StateEvent::getFrontierAfter).containsExactly(frontiersAfter);
+        assertThat(room.getState().listNewlyCanceled(RoomState.EMPTY))
+                .map(StateEvent::getFrontierAfter)
+                .containsExactly(frontiersAfter);
     }
 }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
@@ -306,8 +306,10 @@ final class RandomWorkload {
         if (room == null || current == null) {
             return user.sendMessage(roomId);
         }
-        ObjectNode content = room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2 ? Json.MAPPER.createObjectNode() : requireNonNull(
-                Json.parseObject(room.getEvent(current.getPosition()).getBody().content()));
+        ObjectNode content = room.getStateGraph().getRoomVersion() == RoomVersion.WEFT_2
+                ? Json.MAPPER.createObjectNode()
+                : requireNonNull(Json.parseObject(
+                        room.getEvent(current.getPosition()).getBody().content()));
         content.withObjectProperty("users").put(target.id(), 25 * random.nextInt(-1, 5));
         return sendState(user, roomId, EventTypes.POWER_LEVELS, content.toString());
     }

@@ -320,6 +320,8 @@ class ErasureTest {
         Fixture fixture = Fixture.createFixture(simulation, 3);
         Fixture otherRoom = new Fixture(simulation, simulation.createRoom(simulation.selectServers(0, 2)));
         fixture.splitNetwork(2);
+        // The connections time out, so that none holds the text for server 2.
+        simulation.runFor(30_000);
         EventId target = sendSecret(fixture, 1);
         fixture.awaitConvergence(0, 1);
         fixture.getServer(1).kill();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -27,8 +28,11 @@ class IncompleteRoomErasureTest {
     private static final int QUARANTINE_MILLIS = 600_000;
     private static final int OUTAGE_MILLIS = 120_000;
 
-    private final Simulation simulation =
-            new Simulation(1, 3).setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
+    /** The version determines the room's ID, whose tree must have an edge from the moderator to the origin. */
+    private final Simulation simulation = new Simulation(1, 3)
+            .setRoomVersion(RoomVersion.WEFT_1)
+            .setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
+
     private final Fixture fixture = Fixture.createFixture(simulation, 3);
     private final EventId target = createTarget();
 

@@ -1,7 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -10,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
 class RandomRunTest {

@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;

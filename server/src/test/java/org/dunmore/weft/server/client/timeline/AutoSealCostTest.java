@@ -1,10 +1,10 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.StateGraph;
 import org.junit.jupiter.params.ParameterizedTest;

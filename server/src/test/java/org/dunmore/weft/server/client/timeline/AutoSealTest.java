@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,15 +14,19 @@ import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.server.client.FakeOriginProbe;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** East never fetches West's events, as a server that ignores them. Each test answers the probes itself. */
 @ParameterizedClass
-@EnumSource(value = RoomVersion.class, names = {"WEFT_1", "WEFT_2"})
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"WEFT_1", "WEFT_2"})
 class AutoSealTest extends TwoServerRoom {
     private static final int CONTRADICTION_COUNT = 4;
     private static final int UNEXPLAINED_ARRIVAL_COUNT = 60;

@@ -1,26 +1,28 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.dunmore.weft.core.auth.RoomVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.Contents;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No later or competing state event approves a redaction that a concurrent change has canceled. Bob is a moderator. */
 @ParameterizedClass
-@EnumSource(value = RoomVersion.class, names = {"WEFT_1", "WEFT_2"})
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"WEFT_1", "WEFT_2"})
 class CanceledRedactionTest extends TwoServerRoom {
     private final EventId target = alice.sendText(room, "kept");
 

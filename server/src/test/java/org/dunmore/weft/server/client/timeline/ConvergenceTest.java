@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.dunmore.weft.core.auth.RoomVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -15,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -23,13 +21,17 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.RoomState;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /** Concurrent bans, demotions, seals and redactions on three servers end in one history and one state. */
 @ParameterizedClass
-@EnumSource(value = RoomVersion.class, names = {"WEFT_1", "WEFT_2"})
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"WEFT_1", "WEFT_2"})
 class ConvergenceTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.view.seeds", 40);
 
@@ -48,7 +50,8 @@ class ConvergenceTest {
     private final List<Map.Entry<EventId, String>> revocations = new ArrayList<>();
 
     ConvergenceTest(RoomVersion version) {
-        room = creator.createRoom(version, Stream.concat(observers.stream(), actors.stream()).toArray(TestUser[]::new));
+        room = creator.createRoom(
+                version, Stream.concat(observers.stream(), actors.stream()).toArray(TestUser[]::new));
     }
 
     static IntStream getSeeds() {
@@ -154,7 +157,9 @@ class ConvergenceTest {
     private static boolean dependsOnRevocation(Room stored, StoredEvent redaction, StoredEvent revocation) {
         return stored.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2
                 || revocation.getType().equals(EventTypes.MEMBER)
-                || stored.getState(redaction.getFrontierBefore()).getPowerLevels().permitsRedaction(redaction.getSender());
+                || stored.getState(redaction.getFrontierBefore())
+                        .getPowerLevels()
+                        .permitsRedaction(redaction.getSender());
     }
 
     private void assertRestoredRightsApproveNothing() {

@@ -1,11 +1,13 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.core.event.EventId;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The {@link RevocationMerges} in a room of registers. */
 class RegisterHealTest extends RevocationMerges {
     RegisterHealTest() {
@@ -25,7 +27,8 @@ class RegisterHealTest extends RevocationMerges {
 
         assertThat(List.of(moderator, bystander, member)).map(this::getLevel).containsExactly(0L, 80L, 50L);
         assertThat(getMembership(bystander)).isEqualTo(Membership.JOIN);
-        assertThat(servers).allSatisfy(server -> assertThat(listStateEvents(server)).hasSize(eventCount + 5));
+        assertThat(servers)
+                .allSatisfy(server -> assertThat(listStateEvents(server)).hasSize(eventCount + 5));
     }
 
     @Test

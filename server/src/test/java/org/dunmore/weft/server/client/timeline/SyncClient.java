@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.core.event.EventTypes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -89,7 +89,8 @@ final class SyncClient {
     /** Asserts that the client's state is what /state serves, apart from the keys that the server emptied. */
     void assertStateIsCurrent() {
         List<JsonNode> events = stateByKey.values().stream()
-                .filter(event -> !event.get("unsigned").has("org.dunmore.weft.synthetic") || event.get("type").stringValue().equals(EventTypes.POWER_LEVELS))
+                .filter(event -> !event.get("unsigned").has("org.dunmore.weft.synthetic")
+                        || event.get("type").stringValue().equals(EventTypes.POWER_LEVELS))
                 .toList();
         assertThat(TestUser.listIds(events))
                 .containsExactlyInAnyOrderElementsOf(

@@ -1,8 +1,8 @@
 package org.dunmore.weft.server.client.timeline;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.RoomId;
 
 /** A public room with its creator and a member on each of two servers. The servers exchange events only on demand. */
