@@ -463,7 +463,10 @@ final class RoomUpdate {
     private void addLazyMembers(RoomCursor.StateCursor since, int endPosition) {
         if (options.state().lazyLoadMembers()) {
             state.addMembers(this::collectSenders, endPosition);
-            if (reader.access().isJoined() && since.frontier() != room.getCurrentFrontier()) {
+            // A decline changes the counts, but not the frontier.
+            if (reader.access().isJoined()
+                    && (since.frontier() != room.getCurrentFrontier()
+                            || (reader.view().getDeclineCount() > 0 && (isWindow || !stateRows.isEmpty())))) {
                 RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(reader.view());
                 state.addMembers(() -> newSummary.getHeroes(reader.viewer()), endPosition);
                 summary = newSummary;
