@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request, from its first byte until its handler starts. */
@@ -102,6 +103,22 @@ final class Exchange {
         if (sink != null) {
             sink.abortBody();
         }
+    }
+
+    /** Like {@link #releaseBody}, but leaves the sink to a handler, which an interceptor may delay. */
+    void releaseBuffer() {
+        body.release();
+    }
+
+    /** Returns a responder that first aborts a sink that no handler has finished. */
+    Consumer<Response> abortSinkBefore(Consumer<Response> responder) {
+        BodySink sink = request.getBodySink();
+        return sink == null
+                ? responder
+                : response -> {
+                    sink.abortBody();
+                    responder.accept(response);
+                };
     }
 
     /** Counts {@code byteCount} bytes of the body as one chunk. Returns an error if the body has too many small chunks. */

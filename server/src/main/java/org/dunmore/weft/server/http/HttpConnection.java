@@ -195,9 +195,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         long previousResponseCount = responseCount;
         try {
             request.setBody(exchange.copyBody());
-            server.router.routeRequest(request, responder);
+            server.router.routeRequest(request, exchange.abortSinkBefore(responder));
         } finally {
-            exchange.releaseBody();
+            exchange.releaseBuffer();
         }
         adoptHandlerState(request, previousResponseCount);
         // A handler that was delayed sets its state later. A task lets it finish that first.

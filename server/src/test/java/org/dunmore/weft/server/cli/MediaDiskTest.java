@@ -114,6 +114,18 @@ class MediaDiskTest extends FederationFixture {
         assertThat(erasedFile).doesNotExist();
     }
 
+    @Test
+    void uploadSurvivesTheWaitForAnUnreachableReplica() throws Exception {
+        addSouth();
+        runOn("north", "backup", directory.resolve("backup"));
+        federation.stopServer("south");
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        assertThat(downloadFile(alice, uploadFile(alice, CONTENT)).body()).isEqualTo(CONTENT);
+    }
+
     private String sendFile(JsonClient user) throws Exception {
         String uri = uploadFile(user, CONTENT);
         citeFile(user, roomId, uri);
