@@ -116,6 +116,8 @@ A stored room gives a level to a user who is invited, has never joined and has n
 An account is no event, so the disk and the peers' answers are the same. To let the person register in the first run gives a stranger the level in the second. So only the operator creates the account:
 `RegistrationTest.aPowerLevelReservesTheNameOfAnInvitedUser` is the second run, and `inviteeWithAPowerLevelCanRegisterLater`, which is expected to fail, is the first.
 
+The [server log](server-log.md) does not separate the runs: the lost account may have reached no replica, or have been wiped before the upgrade.
+
 This does not cover an invitee without a level, or a room that the server does not store.
 
 ## The file of a forward whose server has left

@@ -74,13 +74,17 @@ public final class CatchUpInterceptor implements Router.Interceptor {
 
     @Override
     public CompletableFuture<Response> interceptRequest(Request request, Router.AsyncHandler handler) {
-        if (serverLog.areRowsReady()
-                || getSegment(request, ENDPOINT_INDEX).isEmpty()
-                || !request.getRawPath().startsWith("/_")) {
+        if (serverLog.areRowsReady() || !waitsForAccounts(request)) {
             return awaitRooms(request, handler);
         }
         return awaitAccounts(request, serverLog::areRowsReady, "retry later")
                 .thenCompose(_ -> awaitRooms(request, handler));
+    }
+
+    /** An upload was authenticated when its head arrived, and its body is discarded unless the handler runs at once. */
+    private static boolean waitsForAccounts(Request request) {
+        String endpoint = getSegment(request, ENDPOINT_INDEX);
+        return request.getRawPath().startsWith("/_") && !endpoint.isEmpty() && !endpoint.equals("upload");
     }
 
     /** A server without a sign of a loss answers after the timeout, because it is probably new. */
