@@ -32,7 +32,7 @@ final class ConflictedSet {
     /** By key index: the events of {@link #base} that nearly every replayed event reads. */
     private final int[] baseSettings = new int[StateKeyTable.JOIN_RULES_INDEX + 1];
 
-    /** By key index: 1 plus the index of the event in the partial state. All zero between resolutions. */
+    /** By key index: 1 plus the index of the event in the partial state. Zero for the keys outside {@link #events}. */
     private final PagedIntArray partialState;
 
     ConflictedSet(AuthGraph graph, WorkCounter work) {
@@ -117,11 +117,12 @@ final class ConflictedSet {
     RoomState finishResolution() {
         IntArrayList changes = findChanges();
         work.finishStep(events.size() + 7L, 150);
+        clearEvents();
         return base.toggleEvents(changes, graph);
     }
 
-    /** Must follow each resolution, also an abandoned one. */
-    void clearEvents() {
+    /** Discards what the last resolution left, which may have been abandoned. */
+    private void clearEvents() {
         for (int i = 0; i < events.size(); i++) {
             flags.setInt(events.getInt(i), 0);
             partialState.setInt(graph.getKeyIndex(events.getInt(i)), 0);
@@ -130,6 +131,7 @@ final class ConflictedSet {
     }
 
     private void startResolution(RoomState base, IntArrayList initialEvents) {
+        clearEvents();
         this.base = base;
         for (int keyIndex = 0; keyIndex < baseSettings.length; keyIndex++) {
             baseSettings[keyIndex] = AuthGraph.getIndex(base.getByKeyIndex(keyIndex));

@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.state;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * the caller waits, so nothing is concurrent, and the slices are deterministic.
  */
 final class PausableResolution {
+    /** A thread that gets no slice for this long ends, so that it cannot retain a server that was closed or reloaded. */
+    private static final long MAX_PAUSE_SECONDS = 300;
+
     final int frontier;
 
     private final WorkCounter work;
@@ -18,7 +22,7 @@ final class PausableResolution {
     private @Nullable RoomState result;
     private @Nullable Throwable failure;
 
-    /** Unwinds a replay from the end of a {@linkplain WorkCounter#finishStep step}. */
+    /** Unwinds a replay from the end of a {@linkplain WorkCounter#finishStep step}. No replay may change anything while it unwinds. */
     static final class AbandonedException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
@@ -47,7 +51,7 @@ final class PausableResolution {
         }
     }
 
-    /** Works for about {@code workBudget} microseconds. Returns null if another slice, or {@link #cancelResolution}, must follow. */
+    /** Works for about {@code workBudget} microseconds. Returns null if the resolution is paused or abandoned. */
     @Nullable
     RoomState runSlice(long workBudget) {
         work.setLimit(workBudget, this::pauseResolution);
@@ -57,10 +61,15 @@ final class PausableResolution {
         if (failure instanceof Error error) {
             throw error;
         }
-        if (failure instanceof RuntimeException exception && !isCanceled) {
+        if (failure instanceof RuntimeException exception && !isAbandoned()) {
             throw exception;
         }
         return result;
+    }
+
+    /** Returns whether the resolution has ended without a result. It then takes no more calls. */
+    boolean isAbandoned() {
+        return failure instanceof AbandonedException;
     }
 
     void cancelResolution() {
@@ -70,8 +79,8 @@ final class PausableResolution {
 
     private void runResolution(Supplier<RoomState> resolution) {
         try {
-            sliceStart.acquireUninterruptibly();
-            result = isCanceled ? null : resolution.get();
+            awaitSlice();
+            result = resolution.get();
         } catch (RuntimeException | Error e) {
             failure = e;
         } finally {
@@ -81,9 +90,17 @@ final class PausableResolution {
 
     private void pauseResolution() {
         sliceEnd.release();
-        sliceStart.acquireUninterruptibly();
-        if (isCanceled) {
-            throw new AbandonedException();
+        awaitSlice();
+    }
+
+    private void awaitSlice() {
+        try {
+            if (sliceStart.tryAcquire(MAX_PAUSE_SECONDS, TimeUnit.SECONDS) && !isCanceled) {
+                return;
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
+        throw new AbandonedException();
     }
 }

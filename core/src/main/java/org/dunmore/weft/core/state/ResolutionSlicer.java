@@ -39,7 +39,7 @@ final class ResolutionSlicer {
             // A resolution that throws has ended.
             paused = null;
             state = resolution.runSlice(remainingWork);
-            paused = state == null ? resolution : null;
+            paused = state == null && !resolution.isAbandoned() ? resolution : null;
         }
         long sliceWork = work.getMicroseconds() - startWork;
         resolutionWork += sliceWork;

@@ -40,14 +40,6 @@ final class StateResolver {
         if (graph.isRanked()) {
             return rankedResolver.resolveFrontier(frontier, elements, statesAfter);
         }
-        try {
-            return replayConflicts(frontier, elements, statesAfter);
-        } finally {
-            conflicts.clearEvents();
-        }
-    }
-
-    private RoomState replayConflicts(int frontier, int[] elements, IntFunction<RoomState> statesAfter) {
         RoomState base = statesAfter.apply(elements[0]);
         boolean isFullReplay = requiresFullReplay(table, frontier, elements);
         if (isFullReplay) {
