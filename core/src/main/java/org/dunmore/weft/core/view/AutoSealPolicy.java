@@ -37,6 +37,9 @@ public final class AutoSealPolicy {
     /** The limit on {@link Evasions#getWorkCount} for all rooms in one poll, which the last event may exceed. */
     private static final int MAX_WORK_PER_POLL = 50_000;
 
+    /** The same limit for one task of a poll. */
+    private static final int MAX_WORK_PER_SLICE = 4000;
+
     /** Limits the time that a poll spends on the search for provisional seals after a start. */
     private static final int MAX_INITIAL_ROOMS_PER_POLL = 16;
 
@@ -54,6 +57,7 @@ public final class AutoSealPolicy {
     private final Int2ObjectMap<Watch> watchesByRoomNumber = new Int2ObjectOpenHashMap<>();
     private final SequencedSet<Room> roomsToCheck = new LinkedHashSet<>();
     private final ArrayDeque<Room> initialRooms;
+    private final ArrayDeque<Room> remainingRooms = new ArrayDeque<>();
     private long pollIndex;
     private long remainingWork;
 
@@ -92,18 +96,34 @@ public final class AutoSealPolicy {
         rooms.addAppendListener(roomsToCheck::add);
     }
 
-    /** Examines the events and the answers that arrived since the last call. Call it about once a second. */
-    public List<Action> pollActions() {
+    /** Starts to examine the events and the answers that arrived since the last call. Call it about once a second. */
+    public void startPoll() {
         pollIndex++;
         remainingWork = MAX_WORK_PER_POLL;
         for (int count = 0; count < MAX_INITIAL_ROOMS_PER_POLL && !initialRooms.isEmpty(); count++) {
             roomsToCheck.add(initialRooms.remove());
         }
+        remainingRooms.addAll(roomsToCheck);
+    }
+
+    /** Returns whether {@link #pollActions} must be called again before {@link #startPoll}. */
+    public boolean hasUnfinishedPoll() {
+        return !remainingRooms.isEmpty();
+    }
+
+    /** Runs one slice of the poll. */
+    public List<Action> pollActions() {
+        long minRemainingWork = Math.max(0, remainingWork - MAX_WORK_PER_SLICE);
         List<Action> actions = new ArrayList<>();
-        for (Room room : List.copyOf(roomsToCheck)) {
+        while (hasUnfinishedPoll()) {
+            Room room = remainingRooms.element();
             Watch watch = watchesByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new Watch(room, 0));
             boolean hadRemainingWork = remainingWork > 0;
-            Batch batch = watch.scanEvents();
+            Batch batch = watch.scanEvents(minRemainingWork);
+            if (batch == null) {
+                break;
+            }
+            remainingRooms.remove();
             if (!watch.judgeSuspicions(batch, actions) && watch.scannedLength == room.getLength()) {
                 roomsToCheck.remove(room);
             } else if (hadRemainingWork && remainingWork <= 0) {
@@ -127,6 +147,13 @@ public final class AutoSealPolicy {
         private boolean hasPartialScan;
         private boolean hasSealEvent;
 
+        // The scan of the current poll.
+        private boolean isScanning;
+        private boolean continuesScan;
+        private int maxEndPosition;
+        private int eventCount;
+        private long contentBytes;
+
         /** Whether a local user has removed a remote one or changed the power levels. */
         private boolean hasLocalModeration;
 
@@ -137,7 +164,9 @@ public final class AutoSealPolicy {
             provisionalSeals = new ProvisionalSeals(room, AutoSealPolicy.this::isLocal);
         }
 
-        Batch scanEvents() {
+        /** Returns null if the scan continues in the next slice, because only {@code minRemainingWork} is left. */
+        @Nullable
+        Batch scanEvents(long minRemainingWork) {
             scanStateEvents();
             if (hasSealEvent && provisionalSeals.updateSeals()) {
                 provisionalSeals.streamSeals().forEach(this::watchSeal);
@@ -145,11 +174,17 @@ public final class AutoSealPolicy {
             if (!hasLocalModeration && suspicions.isEmpty()) {
                 scannedLength = room.getLength();
             }
-            int eventCount = 0;
-            long contentBytes = 0;
-            boolean continuesScan = hasPartialScan;
-            int endPosition = Math.min(room.getLength(), scannedLength + MAX_EVENTS_PER_POLL);
-            while (scannedLength < endPosition && remainingWork > 0) {
+            if (!isScanning) {
+                isScanning = true;
+                eventCount = 0;
+                contentBytes = 0;
+                continuesScan = hasPartialScan;
+                maxEndPosition = scannedLength + MAX_EVENTS_PER_POLL;
+            }
+            while (scannedLength < Math.min(room.getLength(), maxEndPosition) && remainingWork > 0) {
+                if (remainingWork <= minRemainingWork) {
+                    return null;
+                }
                 StoredEvent event = room.getEvent(scannedLength++);
                 if (event.getFrontierBefore() != room.getCurrentFrontier() && ++eventCount < MIN_PACK_EVENT_COUNT) {
                     contentBytes += event.getPackedBody().getContentLength();
@@ -159,6 +194,7 @@ public final class AutoSealPolicy {
                 remainingWork -= 1 + evasions.getWorkCount() - startWork;
                 hasPartialScan = scannedLength < room.getLength();
             }
+            isScanning = false;
             if (continuesScan || hasPartialScan) {
                 return Batch.PARTIAL;
             }

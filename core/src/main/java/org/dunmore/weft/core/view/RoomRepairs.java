@@ -25,6 +25,9 @@ final class RoomRepairs {
     /** A step reads one event, or evaluates one candidate. */
     private static final int MAX_STEPS_PER_POLL = 64;
 
+    /** Also counts the revocations that are not lost, which take no step. */
+    private static final int MAX_CANDIDATES_PER_POLL = 4096;
+
     private record Key(String type, String stateKey) {}
 
     private record HistoryKey(Key key, RevocationKind kind) {}
@@ -134,7 +137,8 @@ final class RoomRepairs {
         if (!hasUnfinishedPass()) {
             startPass();
         }
-        for (int stepCount = 0; stepCount < MAX_STEPS_PER_POLL && hasUnfinishedPass(); ) {
+        int minRemainingCount = Math.max(0, remainingCount - MAX_CANDIDATES_PER_POLL);
+        for (int stepCount = 0; stepCount < MAX_STEPS_PER_POLL && remainingCount > minRemainingCount; ) {
             Candidate candidate = candidates.get(remainingCount - 1);
             StateEvent event = getEvent(candidate);
             StateEvent current =

@@ -30,12 +30,23 @@ final class AutoSealer {
     }
 
     private void pollPolicy(AutoSealPolicy policy) {
-        if (context.commitGate().isStorageAvailable()) {
-            for (AutoSealPolicy.Action action : policy.pollActions()) {
-                var _ = context.gateway()
-                        .prepareSend(action.room().getId())
-                        .thenRun(() -> authorSeal(action.room(), action.body()));
-            }
+        if (!policy.hasUnfinishedPoll() && context.commitGate().isStorageAvailable()) {
+            policy.startPoll();
+        }
+        runSlice(policy);
+    }
+
+    private void runSlice(AutoSealPolicy policy) {
+        if (!context.commitGate().isStorageAvailable()) {
+            return;
+        }
+        for (AutoSealPolicy.Action action : policy.pollActions()) {
+            var _ = context.gateway()
+                    .prepareSend(action.room().getId())
+                    .thenRun(() -> authorSeal(action.room(), action.body()));
+        }
+        if (policy.hasUnfinishedPoll()) {
+            var _ = context.eventLoop().schedule(() -> runSlice(policy), 0, TimeUnit.MILLISECONDS);
         }
     }
 
