@@ -162,6 +162,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer.getStore(),
                 setup.time(),
                 new SplittableRandom(new SecureRandom().nextLong()));
+        node.getRooms().setCoroutineFactory(ThreadCoroutine::new);
         node.setWorkerCount(() -> pollInterval.isStarved() ? 0 : WorkerPool.THREAD_COUNT);
         if (database.wasCopied()) {
             node.getRecovery().suspectLoss();

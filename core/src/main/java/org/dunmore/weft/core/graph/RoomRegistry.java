@@ -30,6 +30,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.IdTable;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.state.Coroutine;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
@@ -95,6 +96,11 @@ public final class RoomRegistry {
                     (key, _) -> Table.getKeyPart(key, 0));
             nextRoomNumber = lastNumber == null ? nextRoomNumber : lastNumber + 1;
         }
+    }
+
+    /** Lets imports run long replays in slices. */
+    public void setCoroutineFactory(Coroutine.Factory factory) {
+        caches.state().setCoroutineFactory(factory);
     }
 
     public String getServerName() {

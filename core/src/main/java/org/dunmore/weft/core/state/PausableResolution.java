@@ -1,29 +1,19 @@
 package org.dunmore.weft.core.state;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A resolution that runs in slices, as a coroutine. Its thread only holds the replay's stack between slices: it runs while
- * the caller waits, so nothing is concurrent, and the slices are deterministic.
- */
+/** A resolution that runs in slices. The work count ends each slice, so they are deterministic. */
 final class PausableResolution {
-    /** A thread that gets no slice for this long ends, so that it cannot retain a server that was closed or reloaded. */
-    private static final long MAX_PAUSE_SECONDS = 300;
-
     final int frontier;
 
     private final WorkCounter work;
-    private final Semaphore sliceStart = new Semaphore(0);
-    private final Semaphore sliceEnd = new Semaphore(0);
-    private boolean isCanceled;
+    private final Coroutine coroutine;
+    private boolean isAbandoned;
     private @Nullable RoomState result;
-    private @Nullable Throwable failure;
 
     /** Unwinds a replay from the end of a {@linkplain WorkCounter#finishStep step}. No replay may change anything while it unwinds. */
-    static final class AbandonedException extends RuntimeException {
+    private static final class AbandonedException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         AbandonedException() {
@@ -31,21 +21,22 @@ final class PausableResolution {
         }
     }
 
-    PausableResolution(int frontier, Supplier<RoomState> resolution, WorkCounter work) {
+    PausableResolution(int frontier, Supplier<RoomState> resolution, WorkCounter work, Coroutine.Factory coroutines) {
         this.frontier = frontier;
         this.work = work;
-        Thread.ofPlatform().daemon().name("state-resolution").start(() -> runResolution(resolution));
+        coroutine = coroutines.createCoroutine(() -> {
+            result = isAbandoned ? null : runUnlessAbandoned(resolution);
+            isAbandoned = result == null;
+        });
     }
 
-    /** Runs {@code resolution} without a thread, and returns null after abandoning it if it exceeds {@code workBudget}. */
+    /** Runs {@code resolution} without a coroutine, and returns null after abandoning it if it exceeds {@code workBudget}. */
     static @Nullable RoomState tryResolution(Supplier<RoomState> resolution, WorkCounter work, long workBudget) {
         work.setLimit(workBudget, () -> {
             throw new AbandonedException();
         });
         try {
-            return resolution.get();
-        } catch (AbandonedException _) {
-            return null;
+            return runUnlessAbandoned(resolution);
         } finally {
             work.clearLimit();
         }
@@ -54,53 +45,34 @@ final class PausableResolution {
     /** Works for about {@code workBudget} microseconds. Returns null if the resolution is paused or abandoned. */
     @Nullable
     RoomState runSlice(long workBudget) {
-        work.setLimit(workBudget, this::pauseResolution);
-        sliceStart.release();
-        sliceEnd.acquireUninterruptibly();
-        work.clearLimit();
-        if (failure instanceof Error error) {
-            throw error;
-        }
-        if (failure instanceof RuntimeException exception && !isAbandoned()) {
-            throw exception;
+        work.setLimit(workBudget, () -> {
+            if (!coroutine.pauseBody() || isAbandoned) {
+                throw new AbandonedException();
+            }
+        });
+        try {
+            coroutine.resumeBody();
+        } finally {
+            work.clearLimit();
         }
         return result;
     }
 
-    /** Returns whether the resolution has ended without a result. It then takes no more calls. */
+    /** Returns whether the resolution has ended without a result. */
     boolean isAbandoned() {
-        return failure instanceof AbandonedException;
+        return isAbandoned;
     }
 
     void cancelResolution() {
-        isCanceled = true;
-        runSlice(0);
+        isAbandoned = true;
+        coroutine.resumeBody();
     }
 
-    private void runResolution(Supplier<RoomState> resolution) {
+    private static @Nullable RoomState runUnlessAbandoned(Supplier<RoomState> resolution) {
         try {
-            awaitSlice();
-            result = resolution.get();
-        } catch (RuntimeException | Error e) {
-            failure = e;
-        } finally {
-            sliceEnd.release();
+            return resolution.get();
+        } catch (AbandonedException _) {
+            return null;
         }
-    }
-
-    private void pauseResolution() {
-        sliceEnd.release();
-        awaitSlice();
-    }
-
-    private void awaitSlice() {
-        try {
-            if (sliceStart.tryAcquire(MAX_PAUSE_SECONDS, TimeUnit.SECONDS) && !isCanceled) {
-                return;
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-        throw new AbandonedException();
     }
 }

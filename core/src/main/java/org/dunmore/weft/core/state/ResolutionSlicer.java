@@ -6,19 +6,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Resolves one frontier of a room at a time, in slices. */
 final class ResolutionSlicer {
-    /** The microseconds of a short replay. It needs no thread, even at the end of a slice. */
+    /** The microseconds of a short replay. It needs no coroutine, even at the end of a slice. */
     private static final long MAX_SHORT_WORK = 2000;
 
     private final StateResolver resolver;
     private final IntFunction<RoomState> statesAfter;
     private final WorkCounter work;
+    private final Coroutine.Factory coroutines;
     private @Nullable PausableResolution paused;
 
     /** The microseconds of the paused resolution so far, or else of the last one. */
     private long resolutionWork;
 
     /** @param resolver must serve no other caller, because a paused replay occupies its arrays */
-    ResolutionSlicer(StateResolver resolver, IntFunction<RoomState> statesAfter, WorkCounter work) {
+    ResolutionSlicer(
+            StateResolver resolver,
+            IntFunction<RoomState> statesAfter,
+            WorkCounter work,
+            Coroutine.Factory coroutines) {
+        this.coroutines = coroutines;
         this.resolver = resolver;
         this.statesAfter = statesAfter;
         this.work = work;
@@ -57,7 +63,7 @@ final class ResolutionSlicer {
                 : Math.max(workBudget, MAX_SHORT_WORK);
         resolutionWork = 0;
         RoomState state = PausableResolution.tryResolution(replay, work, directWork);
-        paused = state == null ? new PausableResolution(frontier, replay, work) : null;
+        paused = state == null ? new PausableResolution(frontier, replay, work, coroutines) : null;
         return state;
     }
 

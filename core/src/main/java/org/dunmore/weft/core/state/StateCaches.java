@@ -5,6 +5,7 @@ import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.jspecify.annotations.Nullable;
 
 /** The caches that the state graphs of one store share. Each room number must have only one graph. */
 public final class StateCaches {
@@ -25,6 +26,9 @@ public final class StateCaches {
     final SizedCache<LevelTable> levelTables =
             new SizedCache<>(MAX_LEVEL_BYTES, table -> LEVEL_ENTRY_OVERHEAD_BYTES + table.getBytes().length);
 
+    /** Null unless the host has set it. Replays then run whole, when their state is first read. */
+    Coroutine.@Nullable Factory coroutines;
+
     /** A cache with its size at the end of its last resolution. */
     record SizedReplayCache(ReplayCache cache, int byteCount) {}
 
@@ -34,6 +38,10 @@ public final class StateCaches {
         events = new SizedCache<>(2 * pages.getMaxBytes(), StateCaches::estimateBytes);
         replays = new SizedCache<>(getMaxReplayBytes(), SizedReplayCache::byteCount);
         keys = new SizedCache<>(pages.getMaxBytes() / 2, StateKeyTable::estimateBytes);
+    }
+
+    public void setCoroutineFactory(Coroutine.Factory factory) {
+        coroutines = factory;
     }
 
     /** Includes the decoded events that the replays refer to, most of which are also in {@link #events}. */

@@ -38,6 +38,7 @@ final class StateStore implements FrontierStates {
     private final AuthGraph graph;
     private final FrontierTable table;
     private final Supplier<StateResolver> resolverFactory;
+    private final StateCaches caches;
     private final WorkCounter work;
     private final FrontierCache<RoomState> states;
 
@@ -59,7 +60,9 @@ final class StateStore implements FrontierStates {
             AuthGraph graph,
             FrontierTable table,
             Supplier<StateResolver> resolverFactory,
+            StateCaches caches,
             WorkCounter work) {
+        this.caches = caches;
         this.store = store;
         this.roomNumber = roomNumber;
         this.graph = graph;
@@ -78,9 +81,8 @@ final class StateStore implements FrontierStates {
         if (state == null && isRebuildable(frontier)) {
             state = states.getOrRebuild(frontier, this::applyDeltas);
         } else if (state == null) {
-            state = slicer != null && slicer.isResolving(frontier)
-                    ? requireNonNull(slicer.runSlice(frontier, Long.MAX_VALUE))
-                    : getResolver().resolveFrontier(frontier, this::getStateAfter);
+            state = slicer != null && slicer.isResolving(frontier) ? slicer.runSlice(frontier, Long.MAX_VALUE) : null;
+            state = state != null ? state : getResolver().resolveFrontier(frontier, this::getStateAfter);
             resolvedStates.put(frontier, state);
         }
         return state;
@@ -88,11 +90,12 @@ final class StateStore implements FrontierStates {
 
     @Override
     public boolean prepareState(int frontier, long workBudget) {
-        if (isResolved(frontier)) {
+        Coroutine.Factory coroutines = caches.coroutines;
+        if (coroutines == null || isResolved(frontier)) {
             return true;
         }
         if (slicer == null) {
-            slicer = new ResolutionSlicer(resolverFactory.get(), this::getStateAfter, work);
+            slicer = new ResolutionSlicer(resolverFactory.get(), this::getStateAfter, work, coroutines);
         }
         RoomState state = slicer.runSlice(frontier, workBudget);
         if (state != null) {

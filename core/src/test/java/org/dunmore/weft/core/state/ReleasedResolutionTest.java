@@ -29,6 +29,7 @@ class ReleasedResolutionTest {
     @EnumSource(names = {"MATRIX_12", "WEFT_1"})
     void longReplayRunsInShortSlices(RoomVersion version) {
         TestRoom room = TestRoom.createPublicRoom(version, Event.CURRENT_FORMAT);
+        room.graph.caches.setCoroutineFactory(TestCoroutine::new);
         int base = room.frontier;
         int[] sides = new int[2];
         for (int side = 0; side < sides.length; side++) {
@@ -62,6 +63,7 @@ class ReleasedResolutionTest {
     /** Between slices it resolves other frontiers, cancels the resolution, or leaves the rest to the reader. */
     private static ObjIntConsumer<StateGraph> createSlicer(Random random) {
         return (graph, frontier) -> {
+            graph.caches.setCoroutineFactory(TestCoroutine::new);
             while (random.nextInt(8) > 0 && !graph.prepareState(frontier, SLICE_WORK)) {
                 int[] others = random.ints(3, 0, graph.graph.size())
                         .map(FrontierTable::getSingleton)

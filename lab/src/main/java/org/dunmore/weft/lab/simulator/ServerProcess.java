@@ -22,6 +22,7 @@ import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.relay.TlsSession;
+import org.dunmore.weft.server.ThreadCoroutine;
 
 /** One run of a server, from a start to a crash: the production {@link Node}, and the driver of its effects. */
 public final class ServerProcess implements TimeSource {
@@ -73,6 +74,7 @@ public final class ServerProcess implements TimeSource {
         disk = new SimulatedDisk(store, cpu, server.pageCacheBytes);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         node.setWorkerCount(server::getWorkerCount);
+        node.getRooms().setCoroutineFactory(ThreadCoroutine::new);
         views = new ViewRegistry(disk, node.getRooms());
         eraser = node.startEraser(views::getView, simulation.getErasureQuarantine());
         if (simulation.serverLogsEnabled) {
@@ -228,10 +230,13 @@ public final class ServerProcess implements TimeSource {
         simulation.scheduleAction(
                 SEAL_POLL_MILLIS,
                 () -> executeTask(() -> {
-                    for (AutoSealPolicy.Action action : policy.pollActions()) {
-                        var _ = new SimulatedUser(
-                                        simulation, server, action.body().sender())
-                                .sendEvents(action.room().getId(), List.of(action.body()));
+                    policy.startPoll();
+                    while (policy.hasUnfinishedPoll()) {
+                        for (AutoSealPolicy.Action action : policy.pollActions()) {
+                            var _ = new SimulatedUser(
+                                            simulation, server, action.body().sender())
+                                    .sendEvents(action.room().getId(), List.of(action.body()));
+                        }
                     }
                     pollSealPolicy(policy);
                 }));
