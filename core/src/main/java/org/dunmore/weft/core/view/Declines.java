@@ -78,7 +78,13 @@ public final class Declines {
         return value == null ? 0 : ByteReader.getInt(value, 0);
     }
 
-    static @Nullable EventId findEventId(KeyValueStore store, @Nullable StateEvent invite) {
+    /** Implements {@link RoomView#findDeclinePosition}. */
+    static int findPosition(KeyValueStore store, Room room, @Nullable StateEvent event) {
+        EventId eventId = findEventId(store, event);
+        return eventId == null ? -1 : room.findPosition(eventId);
+    }
+
+    private static @Nullable EventId findEventId(KeyValueStore store, @Nullable StateEvent invite) {
         byte[] value = invite != null && invite.getMembership() == Membership.INVITE
                 ? store.get(createKey(INVITE_ROW, invite.getId()))
                 : null;

@@ -33,6 +33,7 @@ public final class ReadAccess {
     // Consecutive events nearly always share their frontier and their setting.
     private int cachedFrontier = StateGraph.EMPTY_FRONTIER;
     private boolean cachedPermission;
+    private int cachedDeclinePosition = -1;
     private int cachedSettingPosition = -1;
     private HistoryVisibility cachedSetting = HistoryVisibility.SHARED;
 
@@ -110,8 +111,8 @@ public final class ReadAccess {
         }
         if (isInRange(event)) {
             return !restrictedRoom
-                    || permitsMember(event.getFrontierBefore())
-                    || permitsMember(event.getFrontierAfter());
+                    || permitsMember(event, event.getFrontierBefore())
+                    || permitsMember(event, event.getFrontierAfter());
         }
         return getSetting(event.getFrontierBefore()) == HistoryVisibility.WORLD_READABLE
                 || getSetting(event.getFrontierAfter()) == HistoryVisibility.WORLD_READABLE;
@@ -175,23 +176,27 @@ public final class ReadAccess {
                 : (event.isPowerEvent() && !room.getStateGraph().includesEvent(event.getFrontierBefore(), join));
     }
 
-    private boolean permitsMember(int frontier) {
+    private boolean permitsMember(StoredEvent event, int frontier) {
         if (frontier == StateGraph.EMPTY_FRONTIER) {
             return true;
         }
         if (frontier != cachedFrontier) {
-            HistoryVisibility setting = getSetting(frontier);
-            cachedPermission = !setting.isRestricted() || permitsMembership(setting, frontier);
-            cachedFrontier = frontier;
+            cachePermission(frontier);
         }
-        return cachedPermission;
+        // A declined invite stays in the state, but covers only the causal past of its decline.
+        return cachedPermission && (cachedDeclinePosition < 0 || ancestry.isInPast(room, event, cachedDeclinePosition));
     }
 
-    private boolean permitsMembership(HistoryVisibility setting, int frontier) {
-        StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
+    private void cachePermission(int frontier) {
+        HistoryVisibility setting = getSetting(frontier);
+        StateEvent member =
+                setting.isRestricted() ? room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId) : null;
         Membership membership = member == null ? Membership.NONE : member.getMembership();
-        return membership == Membership.JOIN
+        cachedPermission = !setting.isRestricted()
+                || membership == Membership.JOIN
                 || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);
+        cachedDeclinePosition = Declines.findPosition(settings.store(), room, member);
+        cachedFrontier = frontier;
     }
 
     private HistoryVisibility getSetting(int frontier) {

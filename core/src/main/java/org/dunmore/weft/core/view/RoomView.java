@@ -136,8 +136,13 @@ public final class RoomView {
 
     /** Returns the position of the event that publishes the decline of {@code event}, or -1 if that is no declined invite. */
     public int findDeclinePosition(@Nullable StateEvent event) {
-        EventId eventId = Declines.findEventId(store, event);
-        return eventId == null ? -1 : room.findPosition(eventId);
+        return Declines.findPosition(store, room, event);
+    }
+
+    /** Returns the position of the decline of {@code event} if it is in the past of {@code descendantPosition}, or else that of {@code event}. */
+    public int getShownPosition(StateEvent event, int descendantPosition) {
+        int position = findDeclinePosition(event);
+        return position >= 0 && isInPast(room.getEvent(position), descendantPosition) ? position : event.getPosition();
     }
 
     public int getDeclineCount() {
@@ -155,6 +160,10 @@ public final class RoomView {
     public ShownEvent showContent(int position, ViewDependencies dependencies) {
         updateState();
         StoredEvent event = room.getEvent(position);
+        EventBody leave = findDecline(event);
+        if (leave != null) {
+            return new ShownEvent(event, leave, null, false);
+        }
         EventBody body = event.getBody();
         return new ShownEvent(event, body, findRedaction(event, body, dependencies), false);
     }

@@ -85,6 +85,78 @@ class RemoteDeclineTest extends FederationFixture {
                 .isEqualTo(leave.path("content"));
     }
 
+    @Test
+    void declinedInviteRevealsNoLaterHistory() throws Exception {
+        federation.addServer("south");
+        JsonClient bob = federation.registerUser("south", "bob");
+        String privateId = createRoomWithInvite(bob);
+        String roomPath = "/rooms/" + privateId;
+        alice.sendRequest("PUT", roomPath + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "before the decline"));
+        declineInvite(bob, roomPath);
+        alice.sendRequest("PUT", roomPath + "/send/m.room.message/2", Map.of("msgtype", "m.text", "body", "after the decline"));
+
+        alice.post(roomPath + "/invite", Map.of("user_id", BOB_ID));
+        LocalFederation.waitUntil(() -> bob.get("/sync").at("/rooms/invite").has(privateId));
+        bob.post(roomPath + "/join", Map.of());
+
+        for (String path : List.of("/sync", roomPath + "/messages?dir=b")) {
+            assertThat(bob.get(path).findValuesAsString("body")).as(path).containsExactly("before the decline");
+        }
+    }
+
+    @Test
+    void historyAndModerationTreatADeclineAsALeave() throws Exception {
+        federation.addServer("south");
+        JsonClient bob = federation.registerUser("south", "bob");
+        String roomPath = "/rooms/" + createRoomWithInvite(bob);
+        JsonNode invite = getMemberEvent(roomPath);
+        declineInvite(bob, roomPath);
+        JsonNode leave = getMemberEvent(roomPath);
+
+        String pagePath = roomPath + "/messages?dir=b&limit=1&filter=";
+        assertThat(alice.get(pagePath + encodeFilter("{'types':['m.room.member']}"))
+                        .path("chunk"))
+                .containsExactly(leave);
+        assertThat(alice.get(pagePath + encodeFilter("{'senders':['@bob:south']}"))
+                        .path("chunk"))
+                .containsExactly(leave);
+        assertThat(alice.get(pagePath + encodeFilter("{'lazy_load_members':true}"))
+                        .path("state"))
+                .containsExactly(leave);
+        assertThat(alice.get(roomPath + "/context/" + invite.path("event_id").asString() + "?limit=0")
+                        .path("state"))
+                .contains(invite)
+                .doesNotContain(leave);
+        assertThatThrownBy(() -> alice.post(roomPath + "/kick", Map.of("user_id", BOB_ID)))
+                .hasMessageContaining("is not in the room");
+
+        alice.post(roomPath + "/invite", Map.of("user_id", BOB_ID));
+        JsonNode unsigned = getMemberEvent(roomPath).path("unsigned");
+        assertThat(unsigned.path("prev_content")).isEqualTo(leave.path("content"));
+        assertThat(unsigned.path("replaces_state")).isEqualTo(leave.path("event_id"));
+    }
+
+    private String createRoomWithInvite(JsonClient bob) throws Exception {
+        Map<String, Object> visibility =
+                Map.of("type", "m.room.history_visibility", "content", Map.of("history_visibility", "invited"));
+        String privateId = alice.post(
+                        "/createRoom", Map.of("initial_state", List.of(visibility), "invite", List.of(BOB_ID)))
+                .path("room_id")
+                .asString();
+        LocalFederation.waitUntil(() -> bob.get("/sync").at("/rooms/invite").has(privateId));
+        return privateId;
+    }
+
+    private void declineInvite(JsonClient bob, String roomPath) throws Exception {
+        bob.post(roomPath + "/leave", Map.of());
+        LocalFederation.waitUntil(() ->
+                getMemberEvent(roomPath).at("/content/membership").asString().equals("leave"));
+    }
+
+    private JsonNode getMemberEvent(String roomPath) {
+        return alice.get(roomPath + "/state/m.room.member/" + BOB_ID + "?format=event");
+    }
+
     private static void assertSyncedLeave(JsonNode response, String roomId, JsonNode leave) {
         JsonNode room = response.at("/rooms/join").path(roomId);
         List<JsonNode> memberEvents = Stream.of("state", "timeline", "state_after")
@@ -100,6 +172,10 @@ class RemoteDeclineTest extends FederationFixture {
     }
 
     private static String createSyncPath(String filter) {
-        return "/sync?filter=" + URLEncoder.encode(filter.replace('\'', '"'), UTF_8);
+        return "/sync?filter=" + encodeFilter(filter);
+    }
+
+    private static String encodeFilter(String filter) {
+        return URLEncoder.encode(filter.replace('\'', '"'), UTF_8);
     }
 }

@@ -93,7 +93,7 @@ public final class MembershipEndpoints {
                     .thenCompose(_ -> rooms.prepareRoom(roomId))
                     .thenApply(_ -> {
                         Room room = rooms.getJoinedRoom(roomId, session.userId());
-                        targetCheck.accept(target, room.getCurrentState().getMembership(target));
+                        targetCheck.accept(target, memberships.getShownMembership(room, target));
                         memberships.changeMembership(room, session.userId(), target, newMembership, reason);
                         return Response.EMPTY_OBJECT;
                     });

@@ -62,6 +62,13 @@ public final class Memberships {
         return context.gateway().isInviteWithdrawn(userId, room.getId());
     }
 
+    /** Returns the membership that the clients of members get: a published decline counts as a leave. */
+    Membership getShownMembership(Room room, String userId) {
+        return Declines.isDeclined(context.store(), room.getCurrentState().get(EventTypes.MEMBER, userId))
+                ? Membership.LEAVE
+                : room.getCurrentState().getMembership(userId);
+    }
+
     /** See {@link ForgottenRooms#isForgotten}. */
     public boolean isForgotten(String userId, Room room) {
         return forgottenRooms.isForgotten(userId, room);

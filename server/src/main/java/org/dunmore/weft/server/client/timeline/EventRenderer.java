@@ -74,7 +74,10 @@ final class EventRenderer {
         }
         StateEvent replaced = findReplacedEvent(room, shown);
         if (replaced != null) {
-            output.writeString("replaces_state", replaced.getId().toString());
+            int replacedPosition =
+                    event.isState() ? view.getShownPosition(replaced, event.getPosition()) : replaced.getPosition();
+            output.writeString(
+                    "replaces_state", room.getEvent(replacedPosition).getId().toString());
             output.writeName("prev_content")
                     .writeRaw(
                             isLevelDelta(room, body)
@@ -83,7 +86,7 @@ final class EventRenderer {
                                             LevelDocument.expandContent(
                                                     Json.MAPPER.createObjectNode(),
                                                     room.getState(event.getFrontierBefore())))
-                                    : renderContent(room, view.showContent(replaced.getPosition(), dependencies)).json);
+                                    : renderContent(room, view.showContent(replacedPosition, dependencies)).json);
         }
         StoredEvent redaction = shown.redaction();
         if (redaction != null && redaction.getPosition() == event.getPosition()) {

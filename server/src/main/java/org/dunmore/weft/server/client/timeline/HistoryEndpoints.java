@@ -7,10 +7,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RoomState;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -121,7 +121,10 @@ final class HistoryEndpoints {
                                     && filter.acceptsTypeAndSender(stateEvent.getType(), stateEvent.getSender())
                                     && filter.acceptsRoom(reader.getRoom().getId())),
                     stateEvent -> {
-                        RenderedEvent rendered = latestReader.readStateEvent(state, stateEvent);
+                        RenderedEvent rendered = stateEvent.getMembership() == Membership.INVITE
+                                ? latestReader.readInviteAt(
+                                        stateEvent, events.getLast().position())
+                                : latestReader.readStateEvent(state, stateEvent);
                         if (filter.acceptsEvent(rendered)) {
                             latestReader.writeRoomEvent(rendered, output);
                         }
@@ -173,9 +176,9 @@ final class HistoryEndpoints {
         reader.writeRoomEvents("chunk", scan.getEvents(), output);
         if (members != null && reader.access().canReadRoom()) {
             output.beginArray("state");
-            for (StateEvent member : members.getMembers()) {
+            for (int position : members.getPositions().values()) {
                 if (output.getBytes().size() < 2 * HistoryScan.MAX_PAGE_BYTES) {
-                    reader.writeRoomEvent(reader.readStateEvent(member.getPosition()), output);
+                    reader.writeRoomEvent(reader.readStateEvent(position), output);
                 }
             }
             output.endArray();

@@ -146,8 +146,11 @@ final class HistoryScan {
 
     private void addEvent(RoomReader reader, int position) {
         StoredEvent stored = reader.getRoom().getEvent(position);
+        // A merge that publishes a decline is shown with another type and sender than it stores.
         if (filter.acceptsRoom(reader.getRoom().getId())
-                && (filter.acceptsAllEvents() || filter.acceptsTypeAndSender(stored.getType(), stored.getSender()))) {
+                && (filter.acceptsAllEvents()
+                        || stored.isMerge()
+                        || filter.acceptsTypeAndSender(stored.getType(), stored.getSender()))) {
             RenderedEvent event = reader.readEvent(position);
             if (event != null && filter.acceptsEvent(event)) {
                 events.add(Aggregations.bundleAggregations(reader, event));

@@ -72,6 +72,13 @@ record RoomReader(TimelineServices services, Viewer viewer, RoomView view, ReadA
                 : event.getPosition();
     }
 
+    /** Returns {@code invite} as a part of the state after {@code position}, where only an earlier decline replaces it. */
+    RenderedEvent readInviteAt(StateEvent invite, int position) {
+        return view.getShownPosition(invite, position) == invite.getPosition()
+                ? readStateEvent(invite.getPosition())
+                : readStateEvent(invite);
+    }
+
     RenderedEvent readStateEvent(StateEvent event) {
         return readStateEvent(getShownPosition(event));
     }

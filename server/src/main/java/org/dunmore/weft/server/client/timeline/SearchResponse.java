@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
@@ -160,11 +161,10 @@ final class SearchResponse {
 
     private void writeProfiles(RoomReader reader, SenderMembers members) {
         ObjectNode profiles = JsonFields.createObject();
-        for (StateEvent member : members.getMembers()) {
+        for (Map.Entry<String, Integer> member : members.getPositions().entrySet()) {
             JsonNode event = Json.MAPPER.readTree(
-                    reader.readStateEvent(member.getPosition()).json());
-            profiles.set(
-                    member.getStateKey(), event.withObjectProperty("content").retain("displayname", "avatar_url"));
+                    reader.readStateEvent(member.getValue()).json());
+            profiles.set(member.getKey(), event.withObjectProperty("content").retain("displayname", "avatar_url"));
         }
         output.writeName("profile_info").writeRaw(JsonFields.serializeValue(profiles));
     }
