@@ -13,6 +13,7 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -123,6 +124,7 @@ final class MediaRights {
     private Stream<Citation> streamInviteCitations(MediaId id, Room room, ReadAccess access) {
         return Stream.ofNullable(
                         access.getMembership() == Membership.INVITE
+                                        && !Declines.isDeclined(context.store(), access.getMemberEvent())
                                 ? room.getCurrentState().get("m.room.avatar", "")
                                 : null)
                 .map(avatar -> new Citation(id, room, avatar.getPosition()))

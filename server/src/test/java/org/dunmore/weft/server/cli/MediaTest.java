@@ -134,6 +134,26 @@ class MediaTest extends FederationFixture {
         assertInviteeGetsAvatar("south");
     }
 
+    @Test
+    void declinedInviteGivesNoRightToTheAvatar() throws Exception {
+        String roomPath = "/rooms/" + roomId;
+        federation.addServer("south");
+        JsonClient carol = federation.registerUser("south", "carol");
+        alice.post(roomPath + "/invite", Map.of("user_id", "@carol:south"));
+        waitUntil(() -> carol.get("/sync").at("/rooms/invite").has(roomId));
+        carol.post(roomPath + "/leave", Map.of());
+        waitUntil(() ->
+                alice.get(roomPath + "/members?membership=invite").path("chunk").isEmpty());
+        String uri = uploadFile(alice, CONTENT);
+        alice.sendRequest("PUT", roomPath + "/state/m.room.avatar", Map.of("url", uri));
+
+        JsonClient bob = federation.registerUser("south", "bob");
+        TrainingRun.joinRoom(bob, roomId, "north");
+
+        assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
+        assertThat(downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
     private void assertInviteeGetsAvatar(String serverName) throws Exception {
         String uri = uploadFile(alice, CONTENT);
         alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.avatar", Map.of("url", uri));

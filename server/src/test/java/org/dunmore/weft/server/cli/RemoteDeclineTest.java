@@ -91,9 +91,11 @@ class RemoteDeclineTest extends FederationFixture {
         JsonClient bob = federation.registerUser("south", "bob");
         String privateId = createRoomWithInvite(bob);
         String roomPath = "/rooms/" + privateId;
-        alice.sendRequest("PUT", roomPath + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "before the decline"));
+        alice.sendRequest(
+                "PUT", roomPath + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "before the decline"));
         declineInvite(bob, roomPath);
-        alice.sendRequest("PUT", roomPath + "/send/m.room.message/2", Map.of("msgtype", "m.text", "body", "after the decline"));
+        alice.sendRequest(
+                "PUT", roomPath + "/send/m.room.message/2", Map.of("msgtype", "m.text", "body", "after the decline"));
 
         alice.post(roomPath + "/invite", Map.of("user_id", BOB_ID));
         LocalFederation.waitUntil(() -> bob.get("/sync").at("/rooms/invite").has(privateId));
