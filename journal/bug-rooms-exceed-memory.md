@@ -22,6 +22,8 @@ In the tests, a branch retains about 550 bytes, and an invite to a server of its
 **Changed.** Eight hash tables of each room start empty instead of with 32 slots, which saves 3.7 kB a room. They keep their order of insertion, so no result changes.
 `StateMemoryTest.smallRoomTakesLittleHeap` measures 36,308 bytes, and failed with 40,052.
 
+[Branches and open segments](room-memory.md) were bounded later.
+
 **Not built.** Unloading idle rooms: the views, the links and `/sync` all hold references to a room. Paging branches and the outbox, as for state events.
 A limit on rooms would refuse honest joins, and one on branches valid events.
 

@@ -1,0 +1,17 @@
+# What a room keeps in the heap
+
+**Problem.** Each room kept its open log segment, up to 520 kB, so a server ran out of heap near 930 rooms. Three more parts had no common limit: the open generation of the ID index (up to 128 kB a room),
+the first page of each paged array, which was never evicted while it was short, and an object for each branch.
+
+**Decision.** All four are in caches that the rooms share.
+
+- The open segment is already in the store after each append, so it can be dropped. An append after an eviction starts a new tail without a read. Only a read of an older row, an erasure or the 256th row loads the segment.
+- The ID tables and the branches are paged arrays, and short pages are evicted too. A `Branch` is a view of its record. We rejected keeping objects only for tips, because a holder of a former tip would read stale fields.
+
+| One run each | Before | After |
+|---|---|---|
+| 1,000 rooms with 240 texts of 1,950 bytes | The server exits | 223 MiB, with 16 MiB for tails |
+| 3,000 rooms with 20 messages and an initial `/sync`; creator, joiner ([method](bug-rooms-exceed-memory.md)) | 301, 260 MiB | 276, 273 with 16 MiB for tails; 265, 260 with 4 MiB, which was chosen |
+
+**Not reached: 256 MiB in 3,000 rooms.** A small room still takes about 30 kB, spread over more than 60 classes, of which none has over 3 kB. Only unloading whole rooms can remove that, and the views, the links and `/sync` all hold references to a room.
+The cost of the smaller cache for a server with thousands of busy rooms was not measured.
