@@ -113,6 +113,7 @@ public final class Eraser {
         notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);
         new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices).startPulling();
         announcer.startAnnouncing();
+        SupersededEvents.startErasing(context, signer, jobs);
         queueEarlierRedactions();
         jobs.addJob(this::deleteObsoleteRows);
     }

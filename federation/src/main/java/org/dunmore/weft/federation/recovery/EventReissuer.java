@@ -1,18 +1,22 @@
 package org.dunmore.weft.federation.recovery;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Sends the salvaged events of local users in one room again, as new events. They follow an event that no member has, so no
  * server can accept them as they are.
  */
-final class EventReissuer {
+public final class EventReissuer {
     private static final Pattern EVENT_ID = Pattern.compile("\\$[\\w-]{43}");
 
     private final NodeContext context;
@@ -34,13 +38,30 @@ final class EventReissuer {
         this.room = room;
     }
 
+    /** Returns up to {@code maxCount} IDs of the room's events that were sent again, after {@code previousId} if there is one. */
+    public static List<EventId> listFormerIds(
+            KeyValueStore store, RoomId roomId, @Nullable EventId previousId, int maxCount) {
+        int prefixLength = createKey(roomId, "").length;
+        return store
+                .listKeys(
+                        createKey(roomId, previousId == null ? "" : previousId + " "), createKey(roomId, "~"), maxCount)
+                .stream()
+                .map(key -> EventId.parse(
+                        new String(key, prefixLength, key.length - prefixLength, StandardCharsets.ISO_8859_1)))
+                .toList();
+    }
+
     /** Another server's event is left to its origin, and one without content or sender needs no replacement. */
     void reissueEvent(SalvagedEvent salvaged) {
         EventBody body = salvaged.event().body();
-        byte[] key = createKey(salvaged.event().id().toString());
+        byte[] key = createKey(room.getId(), salvaged.event().id().toString());
         if (!Identifiers.isUserOfServer(body.sender(), context.getServerName())
-                || (body.erasure() != null && body.content().length == 0)
                 || context.store().get(key) != null) {
+            return;
+        }
+        if (body.erasure() != null && body.content().length == 0) {
+            // Its erasure event is dropped too, so this row repeats the erasure if the event returns.
+            context.store().put(key, salvaged.event().id().toBytes());
             return;
         }
         StoredEvent event = replacesSameState(salvaged) ? authorCopy(body) : null;
@@ -93,11 +114,14 @@ final class EventReissuer {
     }
 
     private String translateId(String eventId) {
-        byte[] newId = context.store().get(createKey(eventId));
+        byte[] newId = context.store().get(createKey(room.getId(), eventId));
         return newId == null ? eventId : EventId.read(new ByteReader(newId)).toString();
     }
 
-    private static byte[] createKey(String formerEventId) {
-        return Table.REISSUED_EVENTS.startKey().writeString(formerEventId).toByteArray();
+    private static byte[] createKey(RoomId roomId, String formerEventId) {
+        ByteWriter key = Table.REISSUED_EVENTS.startKey();
+        roomId.write(key);
+        return key.writeBytes(formerEventId.getBytes(StandardCharsets.ISO_8859_1))
+                .toByteArray();
     }
 }

@@ -73,6 +73,7 @@ public final class SalvagedEvents {
                 commit.run();
             }
         }
+        source.copyPrefix(Table.REISSUED_EVENTS.createKey(), target);
         TransactionBackup.salvageTags(source, target);
         return eventCount[0];
     }

@@ -219,6 +219,7 @@ class DiskDamageTest extends FederationFixture {
                 Map.of("m.relates_to", Map.of("rel_type", "m.annotation", "event_id", questionId, "key", "+")));
         alice.post("/rooms/" + roomId + "/ban", Map.of("user_id", "@mallory:south"));
         runOn("north", "erase");
+        runOn("north", "backup", directory.resolve("backup"));
 
         restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
         federation.startServer("south");
@@ -236,6 +237,19 @@ class DiskDamageTest extends FederationFixture {
         assertThat(newest.path(1).path("content").path("m.relates_to").path("event_id"))
                 .isEqualTo(newest.path(2).path("event_id"));
         assertThatThrownBy(() -> runOn("north", "doctor")).hasMessageContaining("lost: " + roomId);
+
+        // A backup returns the destroyed events with the originals, which must not repeat a text or undo a redaction.
+        alice.sendRequest(
+                "PUT",
+                "/rooms/" + roomId + "/redact/"
+                        + newest.path(2).path("event_id").asString() + "/1",
+                Map.of());
+        sentTexts.remove("text-question");
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+        assertThat(listTexts(alice)).containsExactlyInAnyOrderElementsOf(sentTexts);
+        waitUntil(() -> listTexts(bob).equals(listTexts(alice)));
     }
 
     @ParameterizedTest

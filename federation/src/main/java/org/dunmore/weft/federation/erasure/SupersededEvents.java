@@ -1,0 +1,83 @@
+package org.dunmore.weft.federation.erasure;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Branch;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.recovery.EventReissuer;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Erases a message that {@link EventReissuer} has sent again, if it returns after all, from a backup or a late member. It
+ * would otherwise be shown twice, and outlast a redaction of its copy.
+ */
+final class SupersededEvents implements BackgroundJobs.Job {
+    private static final int EVENTS_PER_SLICE = 16;
+
+    private final NodeContext context;
+    private final ProofSigner signer;
+    private final Room room;
+    private @Nullable EventId lastId;
+    private long returnedCount = -1;
+
+    private SupersededEvents(NodeContext context, ProofSigner signer, Room room) {
+        this.context = context;
+        this.signer = signer;
+        this.room = room;
+    }
+
+    /** Erases the held ones before the server answers, and the others when events of this server return. */
+    static void startErasing(NodeContext context, ProofSigner signer, BackgroundJobs jobs) {
+        for (Room room : context.rooms().getRooms()) {
+            SupersededEvents job = new SupersededEvents(context, signer, room);
+            while (job.runSlice()) {}
+        }
+        Map<Room, SupersededEvents> jobsByRoom = new HashMap<>();
+        context.rooms().addAppendListener(room -> {
+            if (room.hasRecoveredOwnEvents()) {
+                SupersededEvents job =
+                        jobsByRoom.computeIfAbsent(room, _ -> new SupersededEvents(context, signer, room));
+                if (job.restartIfEventsReturned()) {
+                    jobs.addJob(job);
+                }
+            }
+        });
+    }
+
+    @Override
+    public boolean runSlice() {
+        List<EventId> ids = EventReissuer.listFormerIds(context.store(), room.getId(), lastId, EVENTS_PER_SLICE);
+        for (EventId id : ids) {
+            int position = room.findPosition(id);
+            StoredEvent event = position < 0 ? null : room.getEvent(position);
+            if (event != null && !event.isState() && event.getErasureProof() == null && signer.maySign(room, event)) {
+                signer.eraseOwnEvent(room, event);
+            }
+            lastId = id;
+        }
+        return !ids.isEmpty();
+    }
+
+    /** The copies have forked this server's chain, so their originals return to another branch than the one that it extends. */
+    private boolean restartIfEventsReturned() {
+        Branch activeBranch =
+                context.rooms().hasAuthoredSinceStart(room) ? context.rooms().findOwnBranch(room) : null;
+        long count = room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(context.getServerName()))
+                .flatMap(origin -> origin.getBranches().stream())
+                .filter(branch -> !branch.equals(activeBranch))
+                .mapToLong(Branch::getHeadSequence)
+                .sum();
+        if (count == returnedCount) {
+            return false;
+        }
+        returnedCount = count;
+        lastId = null;
+        return !EventReissuer.listFormerIds(context.store(), room.getId(), null, 1)
+                .isEmpty();
+    }
+}
