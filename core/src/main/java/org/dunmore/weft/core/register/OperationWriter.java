@@ -143,6 +143,9 @@ final class OperationWriter {
             return;
         }
         graph.lists.addOperation(Subjects.ROOM, ListKind.READERS, chain, operation);
+        if (draft.kind().canRevoke()) {
+            graph.lists.addOperation(Subjects.ROOM, ListKind.REMOVALS, chain, operation);
+        }
         graph.lists.addOperation(sender, ListKind.READERS, chain, operation);
         if (draft.kind() == OperationKind.INVITE) {
             graph.lists.addOperation(draft.subject(), ListKind.READERS, chain, operation);

@@ -2,10 +2,12 @@ package org.dunmore.weft.core.register;
 
 import static org.dunmore.weft.core.register.Operations.NONE;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
 
@@ -125,17 +127,28 @@ final class ResolutionEditor {
 
     /** Returns the winner among the valid elements of {@code writes}, or NONE. */
     private int findBestHead(IntList writes, RegisterField field) {
-        graph.steps.addSteps(16 + 4 * writes.size());
-        Int2IntMap lastWritesByChain = new Int2IntOpenHashMap();
-        writes.intStream()
-                .filter(this::isValidWrite)
-                .forEach(write -> lastWritesByChain.mergeInt(
-                        graph.ancestry.getChain(operations.getEvent(write)), write, Math::max));
-        IntList heads = new IntArrayList(lastWritesByChain.values());
+        if (writes.size() == 1) {
+            return isValidWrite(writes.getInt(0)) ? writes.getInt(0) : NONE;
+        }
+        graph.steps.addSteps(4 + 2 * writes.size());
+        int[] ascending = writes.toIntArray();
+        Arrays.sort(ascending);
+        IntList heads = new IntArrayList();
+        IntSet chains = new IntOpenHashSet(2);
+        // The newest write follows most others, so few remain for the union of their vectors.
+        for (int write : IntArrays.reverse(ascending)) {
+            if (isValidWrite(write)
+                    && (heads.isEmpty() || !graph.isAncestor(write, heads.getInt(0)))
+                    && chains.add(graph.ancestry.getChain(operations.getEvent(write)))) {
+                heads.add(write);
+            }
+        }
         graph.ancestry.retainMaximalItems(heads, operations::getEvent);
-        return heads.intStream()
-                .reduce((left, right) -> selectHead(left, right, field))
-                .orElse(NONE);
+        int best = NONE;
+        for (int index = 0; index < heads.size(); index++) {
+            best = index == 0 ? heads.getInt(0) : selectHead(best, heads.getInt(index), field);
+        }
+        return best;
     }
 
     private boolean isValidWrite(int write) {

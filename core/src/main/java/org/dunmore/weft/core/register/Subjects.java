@@ -29,7 +29,10 @@ final class Subjects {
     static final int INVITE = 6;
     static final int JOIN_RULE = 7;
 
-    /** Its readers are all operations. They stand for the readers of the thresholds, the default level and the join rule. */
+    /**
+     * Its readers are all operations, and stand for the readers of the thresholds, the default level and the join rule. Its
+     * removals are all operations that {@linkplain OperationKind#canRevoke can revoke}.
+     */
     static final int ROOM = 8;
 
     private static final String KEY_SECTION = "key";

@@ -10,9 +10,11 @@ import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.register.FrontierQueries;
 import org.dunmore.weft.core.register.RegisterGraph;
 import org.dunmore.weft.core.register.Resolution;
 import org.dunmore.weft.core.register.ResolutionStore;
@@ -27,11 +29,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RegisterStates implements FrontierStates {
     private static final int MAX_CACHED_STATES = 1024;
+    private static final int MAX_COMMITTED_STATES = 64;
     private static final int MAX_CHECKPOINTS = 32;
     private static final int CHECKPOINT_INTERVAL = 4096;
-    private static final int MAX_ANCHORS = 8;
+    private static final int MAX_ANCHORS = 16;
     private static final int MAX_PENDING_UPDATES = 2;
-    private static final int MAX_EXAMINED_ELEMENTS = 4;
+    private static final int MAX_EXAMINED_ELEMENTS = 8;
     private static final int MAX_EXAMINED_ANCESTORS = 32;
 
     /** A state replaces an anchor from which it differs in at most this many events. */
@@ -51,7 +54,11 @@ final class RegisterStates implements FrontierStates {
     private final WorkCounter work;
     private final RegisterGraph graph;
     private final Snapshot emptySnapshot;
+    private final FrontierQueries queries;
     private final FrontierCache<Snapshot> snapshots;
+
+    /** The largest state at each recent commit. Clients' cursors name these, so the states within a pack must not evict them. */
+    private final FrontierCache<Snapshot> committedSnapshots;
 
     /** Committed states for reading old history, by their number of events divided by {@link #CHECKPOINT_INTERVAL}. */
     private final FrontierCache<Snapshot> checkpoints;
@@ -101,6 +108,8 @@ final class RegisterStates implements FrontierStates {
         largestCommitted = emptySnapshot;
         // A state that shares nothing takes under 32 bytes a key and 6 an event.
         IntSupplier maxSnapshotBytes = () -> 32 * events.keys.size() + 6 * events.size();
+        queries = new FrontierQueries(graph);
+        committedSnapshots = new FrontierCache<>(events, table, MAX_COMMITTED_STATES, maxSnapshotBytes, emptySnapshot);
         snapshots = new FrontierCache<>(events, table, MAX_CACHED_STATES, maxSnapshotBytes, emptySnapshot);
         checkpoints = new FrontierCache<>(events, table, MAX_CHECKPOINTS, maxSnapshotBytes, emptySnapshot);
     }
@@ -116,7 +125,25 @@ final class RegisterStates implements FrontierStates {
 
     @Override
     public boolean prepareState(int frontier, long workBudget) {
-        return resolveFrontier(frontier, workBudget) != null;
+        long startWorkCount = graph.getWorkCount();
+        boolean isResolved = resolveFrontier(frontier, workBudget) != null;
+        long sliceWorkCount = graph.getWorkCount() - startWorkCount;
+        work.longReplayMicroseconds += sliceWorkCount > ResolutionSlicer.MAX_SHORT_WORK ? sliceWorkCount : 0;
+        return isResolved;
+    }
+
+    /** Returns true only if the state of {@code frontier}, which is not cached, would permit a message. Resolves nothing. */
+    boolean permitsMessageUnresolved(int frontier, StateKey sender, String type) {
+        return findSnapshot(frontier) == null && queries.permitsMessage(merger.getElements(frontier), sender, type);
+    }
+
+    /** See {@link FrontierQueries#findIgnoredRemoval}. */
+    int findIgnoredRemoval(int frontier, StateKey target, int currentFrontier, IntPredicate eventFilter) {
+        return queries.findIgnoredRemoval(
+                merger.getElements(frontier),
+                target,
+                requireNonNull(getState(currentFrontier).resolution),
+                eventFilter);
     }
 
     @Override
@@ -126,7 +153,7 @@ final class RegisterStates implements FrontierStates {
 
     @Override
     public boolean isUnconflicted(int frontier, StateEvent event) {
-        Snapshot snapshot = snapshots.get(frontier);
+        Snapshot snapshot = findSnapshot(frontier);
         return snapshot != null && snapshot.state.eventIndexes.contains(event.index);
     }
 
@@ -155,6 +182,9 @@ final class RegisterStates implements FrontierStates {
             }
         }
         largestCommitted = largest;
+        if (committedEventCount > MAX_SMALL_ROOM_EVENTS) {
+            committedSnapshots.put(largest.frontier, largest);
+        }
         for (Snapshot anchor : anchors) {
             if (checkpoints.get(anchor.eventCount / CHECKPOINT_INTERVAL) == null) {
                 checkpoints.put(anchor.eventCount / CHECKPOINT_INTERVAL, anchor);
@@ -181,7 +211,7 @@ final class RegisterStates implements FrontierStates {
     /** Returns null if the resolution is unfinished after about {@code workBudget} microseconds. */
     private @Nullable Snapshot resolveFrontier(int frontier, long workBudget) {
         long startWorkCount = graph.getWorkCount();
-        Snapshot snapshot = snapshots.get(frontier);
+        Snapshot snapshot = findSnapshot(frontier);
         while (snapshot == null || snapshot.frontier != frontier) {
             PendingUpdate pending = selectUpdate(frontier);
             while (pending.update.runStep()) {
@@ -234,16 +264,21 @@ final class RegisterStates implements FrontierStates {
         return new PendingUpdate(frontier, nearest, new ResolutionUpdate(nearest.resolution, target));
     }
 
+    private @Nullable Snapshot findSnapshot(int frontier) {
+        Snapshot snapshot = snapshots.get(frontier);
+        return snapshot != null ? snapshot : committedSnapshots.get(frontier);
+    }
+
     /** Returns the cached state after {@code event}, or one of a near ancestor, or null. */
     private @Nullable Snapshot findAncestorSnapshot(int event) {
         int frontier = FrontierTable.getSingleton(event);
-        for (int count = 0; count < MAX_EXAMINED_ANCESTORS && snapshots.get(frontier) == null; count++) {
+        for (int count = 0; count < MAX_EXAMINED_ANCESTORS && findSnapshot(frontier) == null; count++) {
             int newest = table.getNewestElement(frontier);
             frontier = FrontierTable.isSingleton(frontier)
                     ? events.getFrontierBefore(newest)
                     : FrontierTable.getSingleton(newest);
         }
-        return snapshots.get(frontier);
+        return findSnapshot(frontier);
     }
 
     private ResolutionStore loadResolutionStore() {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Resolves one frontier of a room at a time, in slices. */
 final class ResolutionSlicer {
     /** The microseconds of a short replay. It needs no coroutine, even at the end of a slice. */
-    private static final long MAX_SHORT_WORK = 2000;
+    static final long MAX_SHORT_WORK = 2000;
 
     private final StateResolver resolver;
     private final IntFunction<RoomState> statesAfter;

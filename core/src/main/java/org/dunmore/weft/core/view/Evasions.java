@@ -84,12 +84,31 @@ final class Evasions {
     /** The result need not name the sender: it can be a ban of the user who promoted or invited them. */
     private Optional<StateEvent> findRegisterRevocation(StoredEvent event, Demotions.SendRight right) {
         RoomState state = room.getCurrentState();
-        boolean hasRight = state.getMembership(right.userId()) == Membership.JOIN
-                && (right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state));
-        if (hasRight || event.getFrontierBefore() == StateGraph.EMPTY_FRONTIER) {
+        Membership membership = state.getMembership(right.userId());
+        boolean hasLevel = right.type().equals(EventTypes.MEMBER) || right.isGrantedBy(state);
+        if ((hasLevel && membership == Membership.JOIN) || event.getFrontierBefore() == StateGraph.EMPTY_FRONTIER) {
             return Optional.empty();
         }
         StateGraph graph = room.getStateGraph();
+        StateEvent removal = membership == Membership.JOIN
+                ? null
+                : graph.findIgnoredRemoval(
+                        event.getFrontierBefore(),
+                        right.userId(),
+                        room.getCurrentFrontier(),
+                        other -> moderatorFilter.test(other.getSender()));
+        if (removal != null) {
+            return Optional.of(removal);
+        }
+        // The search below resolves the event's frontier. It is needless if the sender may simply join, or another
+        // server removed them.
+        if (hasLevel
+                && ((membership != Membership.BAN && state.getJoinRule().equals("public"))
+                        || graph.findIgnoredRemoval(
+                                        event.getFrontierBefore(), right.userId(), room.getCurrentFrontier(), _ -> true)
+                                != null)) {
+            return Optional.empty();
+        }
         int index = requireNonNull(graph.createRightCheck(
                         event.getFrontierBefore(), right.userId(), room.getCurrentFrontier(), _ -> false))
                 .findRevocation(

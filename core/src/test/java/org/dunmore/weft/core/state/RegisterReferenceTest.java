@@ -3,6 +3,7 @@ package org.dunmore.weft.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
 import static org.dunmore.weft.core.state.RegisterChange.PEER;
+import static org.dunmore.weft.core.state.RegisterChange.USERS;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,7 +49,11 @@ class RegisterReferenceTest {
             int[] parents =
                     node.past().stream().map(index -> frontiersAfter[index]).toArray();
             int before = graph.mergeFrontiers(parents, parents.length);
+            List<String> unresolvedVerdicts = listMessageVerdicts(graph, before, history);
             assertState(graph, before, expected.get(node.index()), seed);
+            assertThat(unresolvedVerdicts)
+                    .as("messages, seed %d", seed)
+                    .isEqualTo(listMessageVerdicts(graph, before, history));
             Event event = node.index() % 4 == 1
                     ? TestEvents.createEvent(
                             node.event().id().getLeadingWord(),
@@ -78,6 +83,15 @@ class RegisterReferenceTest {
         assertState(new StateGraph(store, 1), current, expected.getLast(), seed);
         assertThat(graph.getState(current).computeDigest())
                 .isEqualTo(history.getState().computeDigest());
+    }
+
+    /** The first verdict that needs a resolution caches it, so the users start at an index that varies. */
+    private static List<String> listMessageVerdicts(StateGraph graph, int frontier, RegisterHistory history) {
+        List<String> users = new ArrayList<>(USERS);
+        Collections.rotate(users, frontier / 2 + history.nodes.size());
+        return users.stream()
+                .map(user -> graph.findMessageViolation(frontier, graph.findUser(user), "m.room.topic"))
+                .toList();
     }
 
     private static void assertState(StateGraph graph, int frontier, ReferenceRegisters expected, int seed) {
