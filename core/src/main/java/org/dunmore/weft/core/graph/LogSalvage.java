@@ -19,7 +19,6 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
-import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventCodec;
@@ -250,11 +249,7 @@ public final class LogSalvage implements RowContext {
     }
 
     private boolean matchesId(Event event) {
-        try {
-            return Arrays.equals(Sha256.hash(codec.encode(event)), event.id().toBytes());
-        } catch (MalformedDataException _) {
-            return false;
-        }
+        return SalvagedEvent.matchesId(event, codec);
     }
 
     private EventId getId(int position) {

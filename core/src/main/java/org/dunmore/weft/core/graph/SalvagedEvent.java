@@ -1,13 +1,17 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Erasure;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,15 @@ public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] cer
         byte[] signature = in.readBytes(in.readVarint());
         return new SalvagedEvent(
                 event, signature.length == 0 ? null : signature, in.readBytes(in.readVarint()), EventId.read(in));
+    }
+
+    /** Returns whether the fields of {@code event} hash to the ID that it states. */
+    public static boolean matchesId(Event event, EventCodec codec) {
+        try {
+            return Arrays.equals(Sha256.hash(codec.encode(event)), event.id().toBytes());
+        } catch (MalformedDataException _) {
+            return false;
+        }
     }
 
     public void write(ByteWriter out) {

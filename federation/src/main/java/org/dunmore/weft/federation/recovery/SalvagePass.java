@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
@@ -71,11 +72,12 @@ final class SalvagePass {
     }
 
     private void processChunk(byte[] chunkKey, boolean mayImport) {
-        List<SalvagedEvent> events = SalvagedEvents.readChunk(context.store(), chunkKey);
+        Room room = context.rooms().findRoom(roomId);
+        List<SalvagedEvent> events = SalvagedEvents.readChunk(context.store(), chunkKey).stream()
+                .map(event -> UnknownParents.resolveParents(event, room))
+                .toList();
         SalvagedChunk chunk = SalvagedChunk.compareWithRoom(
-                events,
-                context.rooms().findRoom(roomId),
-                context.identity().certificate().key());
+                events, room, context.identity().certificate().key());
         if (mayImport && !chunk.readyEvents().isEmpty()) {
             runningImport = new OfflinePackImport(
                     replicator.openReplica(roomId),

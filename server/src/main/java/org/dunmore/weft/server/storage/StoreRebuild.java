@@ -96,7 +96,9 @@ final class StoreRebuild {
                         "the database",
                         "was rebuilt from its readable rows and " + eventCount
                                 + " events, after damage that its mirror could not repair ("
-                                + requireNonNull(damage.getCause()).getMessage() + ")")
+                                + requireNonNull(damage.getCause()).getMessage()
+                                + "). Old passwords, logins and deactivated accounts may work again until another server returns their changes;"
+                                + " repeat each recent logout, password change, suspension and deactivation that has not returned")
                 .writeTo(target);
         target.commitWrites();
     }

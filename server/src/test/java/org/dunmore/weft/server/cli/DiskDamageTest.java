@@ -189,6 +189,28 @@ class DiskDamageTest extends FederationFixture {
     }
 
     @Test
+    void unsharedEventDirectlyBehindAGapKeepsItsId() throws Exception {
+        JsonClient bob = addSouth();
+        sendTexts(
+                "shared",
+                2 * SEGMENT_ROW_COUNT
+                        - 1
+                        - getSummary("north").path("event_count").asInt());
+        TrainingRun.sendMessages(bob, roomId, 1);
+        awaitEqualRooms();
+        federation.stopServer("south");
+        sendTexts("unshared", UNSHARED_COUNT);
+        JsonNode expected = getSummary("north");
+
+        restartWithout(
+                Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT), Table.TAIL_ROWS.createKey(0, SEGMENT_ROW_COUNT - 2));
+        healSplit();
+
+        waitUntil(() -> getSummary("south").equals(expected));
+        assertThat(listReports("lost")).isEmpty();
+    }
+
+    @Test
     void roomWhoseRedactionWaitsBehindAGapDoesNotAnswer() throws Exception {
         String secretId = sendText("secret");
         startSplit();
