@@ -57,6 +57,8 @@ export class Cluster {
 /** A user who acts through the client API, without a browser. */
 class ApiUser {
   transactionCount = 0;
+  /** The version of the rooms that this user creates; undefined for the server's default. */
+  roomVersion;
 
   constructor(serverUrl) {
     this.serverUrl = serverUrl;
@@ -88,7 +90,11 @@ class ApiUser {
 
   /** Creates a public room, joins `members` to it, and returns its ID once this user's server has their joins. */
   async createRoom(name, ...members) {
-    const { room_id: roomId } = await this.callApi("POST", "/createRoom", { name, preset: "public_chat" });
+    const { room_id: roomId } = await this.callApi("POST", "/createRoom", {
+      name,
+      preset: "public_chat",
+      room_version: this.roomVersion,
+    });
     for (const member of members) {
       await member.callApi("POST", `/join/${roomId}?via=${this.id.split(":")[1]}`, {});
       await this.waitForMembership(roomId, member, "join");

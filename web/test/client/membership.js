@@ -78,7 +78,10 @@ test("a heal that cancels a ban and an invite says so, and keeps the invitee's d
   await inviteePage.waitForResponse(/since=/);
   await inviteePage.locator("#removal", { hasText: "half a report" }).getByText("canceled your membership").waitFor();
   await clickButton(inviteePage, "Remove from my list");
-  await inviteePage.getByText("You are in no room yet.").waitFor();
+  await inviteePage.locator("#room-list").getByText("Canceled").waitFor({ state: "detached" });
+  await selectRoom(inviteePage, "Server notices");
+  await inviteePage.getByText("Your join was canceled").waitFor();
+  assert.equal(await inviteePage.locator("#room-list .room").count(), 1);
 });
 
 test("a canceled join is reported after a withdrawal, to a former member, and on a page that was closed", async (context) => {
@@ -197,9 +200,12 @@ async function reloadAndSync(page) {
   await page.waitForRequest(/since=/);
 }
 
+const UNMERGED_LEVELS_VERSION = "org.dunmore.weft.1";
+
 /** Runs `actions` on a moderator in a split, and returns the level of a user whom the other side has promoted. */
 async function moderateDuringPromotion(context, roomName, actions) {
   const [owner, admin, moderator, remoteAdmin, promoted] = await pages.registerUsers(0, 0, 0, 1, 1);
+  owner.roomVersion = UNMERGED_LEVELS_VERSION;
   const roomId = await owner.createRoom(roomName, admin, moderator, remoteAdmin, promoted);
   const path = `/rooms/${roomId}/state/m.room.power_levels`;
   const levels = await owner.callApi("GET", path);
@@ -234,6 +240,7 @@ for (const [condition, statusFields] of Object.entries({
 })) {
   test(`a kick demotes nobody if the page notices ${condition} while its dialog is open`, async () => {
     const [owner, moderator] = await pages.registerUsers(0, 0);
+    owner.roomVersion = UNMERGED_LEVELS_VERSION;
     const roomId = await owner.createRoom("Open dialog", moderator);
     await promoteUser(owner, roomId, moderator);
     const page = await pages.openRoom(owner, "Open dialog");

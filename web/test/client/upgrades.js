@@ -62,8 +62,9 @@ test("promotions on both sides of a split stay, and the sender of a canceled ban
     [ownerPage, west],
     [adminPage, east],
   ]) {
+    await page.locator("#unreachable-summary").waitFor();
     await clickButton(page, "People");
-    await confirmAction(findPerson(page, target), "Make moderator");
+    assert.doesNotMatch(await confirmAction(findPerson(page, target), "Make moderator"), /can undo promotions/);
   }
   pages.cluster.runCommand("heal");
   for (const page of [ownerPage, adminPage]) {

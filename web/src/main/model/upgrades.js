@@ -68,6 +68,14 @@ export function getRoomVersion(room) {
   return toText(room.state.getContent(CREATE_TYPE).room_version) || "12";
 }
 
+/**
+ * Returns whether concurrent changes of different power levels all stay in `room`.
+ * @param {Room} room
+ */
+export function mergesLevels(room) {
+  return !["12", "org.dunmore.weft.1"].includes(getRoomVersion(room));
+}
+
 /** Returns the room versions that precede the server's default. The server lists its versions oldest first. */
 export async function fetchOutdatedVersions() {
   const versions = (await callApi("GET", "/capabilities")).capabilities["m.room_versions"];

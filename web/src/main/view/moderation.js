@@ -4,6 +4,7 @@
 import { changeMembership, InputError, setModerator, setSealed } from "../model/actions.js";
 import { POWER_TYPE } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
+import { mergesLevels } from "../model/upgrades.js";
 import { getText } from "../text/translate.js";
 import { Button } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
@@ -26,14 +27,14 @@ export function renderUserActions(room, userId) {
   const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
   const isModerator = state.hasPower(userId, "ban");
   // A dialog can be open when the page notices a split, so its warning and its action call this.
-  const isSplit = () => room.network.mayLackEvents();
+  const isSplit = () => !mergesLevels(room) && room.network.mayLackEvents();
   /** @param {"kick" | "ban" | "unban"} change */
   const createAction = (change) => (/** @type {string} */ reason) => changeMembership(room, change, userId, reason);
-  // Power levels are one event, which replaces a concurrent one from the other side of a split.
+  // In the earlier room versions, power levels are one event, which replaces a concurrent one from the other side of a split.
   const getSplitWarning = () => (isSplit() ? getText("rightsInSplit") : "");
   /**
    * A power level outlasts a kick or a ban, and would apply again after a join. A banned user cannot join, so the unban demotes.
-   * In a split neither demotes, because that could undo the promotions of the other side.
+   * In a split of such a room neither demotes, because that could undo the promotions of the other side.
    * @param {"kick" | "unban"} change
    * @returns {Pick<Confirmation, "warning" | "action">}
    */

@@ -145,7 +145,7 @@ public record ServerConfig(
         }
 
         private static RoomVersion readRoomVersion(TomlTable table) {
-            String identifier = table.getString("default_room_version", RoomVersion.WEFT_1.getIdentifier());
+            String identifier = table.getString("default_room_version", RoomVersion.WEFT_2.getIdentifier());
             RoomVersion version = RoomVersion.findVersion(identifier);
             if (version == null) {
                 throw table.createError(

@@ -124,7 +124,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 rateLimit,
                 Set.of(),
                 "",
-                RoomVersion.WEFT_1,
+                RoomVersion.WEFT_2,
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);

@@ -25,7 +25,7 @@ class CapabilityTest {
                         .assertOk()
                         .at("/capabilities/m.room_versions/default")
                         .stringValue())
-                .isEqualTo("org.dunmore.weft.1");
+                .isEqualTo("org.dunmore.weft.2");
         assertThat(amal.post("/keys/upload", "{'one_time_keys':{'a':1,'b':2}}")
                         .assertOk()
                         .at("/one_time_key_counts/signed_curve25519")

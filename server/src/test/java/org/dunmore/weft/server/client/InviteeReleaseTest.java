@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.core.auth.RoomVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -23,7 +24,7 @@ class InviteeReleaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, 12", "true, false, 12", "false, true, org.dunmore.weft.1"})
+    @CsvSource({"true, true, 12", "true, false, 12", "false, true, org.dunmore.weft.2"})
     void newRoomHasAVersionThatTheServerSupports(boolean isEarlierRelease, boolean isDirect, String expectedVersion) {
         makePeerReachable(isEarlierRelease);
 
@@ -31,18 +32,23 @@ class InviteeReleaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 12", "false, org.dunmore.weft.1"})
+    @CsvSource({"true, 12", "false, org.dunmore.weft.2"})
     void onlyADirectChatWithAnUnreachableServerGetsVersion12(boolean isDirect, String expectedVersion) {
         assertVersionOfNewRoom(isDirect, expectedVersion);
     }
 
     @Test
-    void inviteToAnUnsupportedVersionIsRefused() {
+void newRoomHasTheNewestVersionOfThePreviousRelease() {
+server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), true));
+assertVersionOfNewRoom(false, "org.dunmore.weft.1");
+}
+
+@Test void inviteToAnUnsupportedVersionIsRefused() {
         makePeerReachable(true);
 
         amal.changeMembership(amal.createRoom("{}"), "invite", INVITEE_ID)
                 .assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
-        amal.post("/createRoom", "{'room_version':'org.dunmore.weft.1','invite':['%s']}".formatted(INVITEE_ID))
+        amal.post("/createRoom", "{'room_version':'org.dunmore.weft.2','invite':['%s']}".formatted(INVITEE_ID))
                 .assertError(400, "M_UNSUPPORTED_ROOM_VERSION");
         amal.changeMembership(amal.createRoom("{'room_version':'12'}"), "invite", INVITEE_ID)
                 .assertOk();
@@ -54,7 +60,7 @@ class InviteeReleaseTest {
                 List.of(new PeerStatus("b.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
         makePeerReachable(false);
 
-        assertVersionOfNewRoom(true, "org.dunmore.weft.1");
+        assertVersionOfNewRoom(true, "org.dunmore.weft.2");
     }
 
     private void assertVersionOfNewRoom(boolean isDirect, String expectedVersion) {

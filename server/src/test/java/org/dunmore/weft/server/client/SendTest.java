@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.core.codec.Json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -177,7 +178,7 @@ class SendTest {
     void powerLevelsMayListButNotDemoteTheCreator() {
         String path = roomPath + "/state/m.room.power_levels";
         amal.put(path, "{'users':{'@amal:a.test':100,'@bo:a.test':100}}").assertOk();
-        assertThat(getLastContent()).isEqualTo("{\"users\":{\"@bo:a.test\":100}}");
+        assertThat(Json.MAPPER.readTree(getLastContent()).get("users")).hasToString("{\"@bo:a.test\":100}");
         bo.put(path, "{'users':{'@amal:a.test':0,'@bo:a.test':100}}").assertError(403, "M_FORBIDDEN");
     }
 
