@@ -100,7 +100,7 @@ class NioClient:
         return [[event.event_id, event.body] for event in events if isinstance(event, nio.RoomMessageText)]
 
 
-class InteropTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
+class ClientPairTestCase(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
     server_count = 2
 
     async def asyncSetUp(self):
@@ -112,6 +112,8 @@ class InteropTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
         self.addAsyncCleanup(self.nio.client.close)
         await self.nio.log_in()
 
+
+class InteropTest(ClientPairTestCase):
     async def send_messages(self, client, bodies):
         return [[await client.send_message(self.room_id, body), body] for body in bodies]
 

@@ -1,28 +1,12 @@
 """Unmodified matrix-js-sdk and matrix-nio edit the power levels of a room with registers on both sides of a cut."""
 
-import asyncio
-import unittest
-
-from cluster_case import ClusterTestCase
 from sync_client import User
-from test_interop import JsSdkClient, NioClient, require_success, wait_until
+from test_interop import ClientPairTestCase, require_success, wait_until
 
 LEVELS_TYPE = "m.room.power_levels"
 
 
-class LevelsTest(ClusterTestCase, unittest.IsolatedAsyncioTestCase):
-    server_count = 2
-
-    async def asyncSetUp(self):
-        asyncio.get_running_loop().set_debug(False)
-        self.js_sdk = JsSdkClient()
-        await self.js_sdk.start_process(self.servers[0]["client_url"])
-        self.addAsyncCleanup(self.js_sdk.stop_process)
-        self.nio = NioClient(self.servers[1]["client_url"])
-        self.addAsyncCleanup(self.nio.client.close)
-        await self.nio.log_in()
-        self.assertEqual(await self.js_sdk.send_request("list_notices"), [])
-
+class LevelsTest(ClientPairTestCase):
     async def read_with_nio(self):
         return require_success(await self.nio.client.room_get_state_event(self.room_id, LEVELS_TYPE)).content
 

@@ -72,7 +72,7 @@ final class RoomMigration {
                 || !isLocalMember(successor, tombstone.getSender())) {
             return CompletableFuture.completedFuture(null);
         }
-        StateCopier copier = new StateCopier(context.store(), links, room, successor, tombstone);
+        StateCopier copier = new StateCopier(context.store(), links, room, successor);
         return SlicedLoop.runSteps(
                         context, copier.listSnapshot(), event -> copyEvent(copier, event, tombstone.getSender()))
                 .thenRun(() -> markFinished(SNAPSHOT_STEP));
@@ -142,26 +142,27 @@ final class RoomMigration {
         }
     }
 
-    /** Copies the late changes of local senders, and all others if a local user has upgraded the room: either server may be gone. */
-    CompletableFuture<Void> copyLateChanges() {
-        Room successor = findSuccessor();
-        if (successor == null || !links.isConfirmedReplacement(room, successor)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        StateCopier copier = new StateCopier(context.store(), links, room, successor, tombstone);
-        return SlicedLoop.runSteps(
-                context,
-                copier.listLateChanges(),
-                event -> Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
-                        .filter(userId -> isLocalMember(successor, userId)
-                                && !isFinished(event.getId().toString()))
-                        .findFirst()
-                        .map(authorId -> copyEvent(copier, event, authorId)
-                                .thenRun(() -> markFinished(event.getId().toString())))
-                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
-    }
+    /** After concurrent upgrades, this room's predecessors go first: a demotion here must follow the promotion that it ends. */
+CompletableFuture<Void> copyLateChanges() {
+Room successor = findSuccessor();
+if (successor == null) { return CompletableFuture.completedFuture(null); }
+return SlicedLoop.runSteps(context, links.listReplacedRooms(room, successor), source -> copyChanges(source, successor));
+}
 
-    private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
+/** Copies the changes of local senders, and all others if a local user has upgraded the room: either server may be gone. */
+private CompletableFuture<Void> copyChanges(Room source, Room successor) {
+StateCopier copier = new StateCopier(context.store(), links, source, successor);
+return SlicedLoop.runSteps(context, copier.listLateChanges(), event -> {
+String[] key = {source.getId().toString(), successorId.toString(), event.getId().toString()};
+return Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
+.filter(userId -> isLocalMember(successor, userId) && !finishedSteps.contains(key))
+.findFirst()
+.map(authorId -> copyEvent(copier, event, authorId).thenRun(() -> finishedSteps.put(JsonFields.createObject(), key)))
+.orElseGet(() -> CompletableFuture.completedFuture(null));
+});
+}
+
+private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
         return services.rooms().prepareRoom(successorId).thenAccept(successor -> {
             // An unban precedes the invite of a user who has returned.
             if (authorCopy(copier, successor, event, authorId) && Memberships.isPresent(event.getMembership())) {

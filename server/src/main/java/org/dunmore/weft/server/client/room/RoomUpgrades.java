@@ -241,7 +241,7 @@ public final class RoomUpgrades {
                 users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
         listCreators(room).forEach(creator -> users.put(creator, highestLevel));
         users.remove(creators).remove(userId);
-        levels.put(StateCopier.COPY_OF, room.getId().createEventId().toString());
+        levels.remove(StateCopier.COPY_OF);
 
         List<EventBody> events = List.of(
                 RoomAccess.createBody(userId, EventTypes.CREATE, "", create),

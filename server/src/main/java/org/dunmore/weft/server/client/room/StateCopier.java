@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.room;
 
+import org.dunmore.weft.server.http.MatrixException;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -49,17 +51,23 @@ final class StateCopier {
     /** The state from which the upgrade created {@link #target}. It is empty for the room of a concurrent upgrade. */
     private final int snapshotFrontier;
 
-    StateCopier(KeyValueStore store, UpgradeLinks links, Room source, Room target, StateEvent tombstone) {
+    StateCopier(KeyValueStore store, UpgradeLinks links, Room source, Room target) {
         this.store = store;
         this.links = links;
         this.source = source;
         this.target = target;
         tombstones = links.listTombstones(source);
         snapshotFrontier =
-                UpgradeLinks.isPredecessor(source, target) ? tombstone.getFrontierBefore() : StateGraph.EMPTY_FRONTIER;
+                UpgradeLinks.isPredecessor(source, target) ? findTombstone().getFrontierBefore() : StateGraph.EMPTY_FRONTIER;
     }
 
-    /** Returns the state that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
+    /** The room of a concurrent upgrade can name the replacement before the tombstone of their predecessor has arrived. */
+private StateEvent findTombstone() {
+return tombstones.stream().filter(tombstone -> tombstone.successorId().equals(target.getId())).findFirst()
+.orElseThrow(() -> MatrixException.createNotFoundError(source.getId() + " has no tombstone for " + target.getId())).event();
+}
+
+/** Returns the state that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
     List<StateEvent> listSnapshot() {
         return source
                 .getState(snapshotFrontier)
@@ -84,8 +92,7 @@ final class StateCopier {
                 }
             }
         });
-        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
-                .filter(this::concernsReplacement)
+        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream().filter(event -> snapshotFrontier != StateGraph.EMPTY_FRONTIER || event.getReplacedEvent() != null)
                 .forEach(changes::add);
         changes.removeIf(event -> graph.includesEvent(snapshotFrontier, event));
         changes.sort(Comparator.comparingInt(StateEvent::getPosition));
@@ -120,7 +127,7 @@ final class StateCopier {
     @Nullable
     ObjectNode createCopy(StateEvent event) {
         EventId originalId = Objects.requireNonNullElse(findOriginalId(source, event), event.getId());
-        if (snapshotFrontier == StateGraph.EMPTY_FRONTIER && links.isPredecessorEvent(target, originalId)) {
+        if (isInherited(event, originalId)) {
             return null;
         }
         ObjectNode content = switch (event.getType()) {
@@ -138,7 +145,19 @@ final class StateCopier {
         return content;
     }
 
-    /** An erased event has lost the ID of its original, and counts as a copy of any. */
+    /** Returns whether the replacement gets the change from its own predecessors. Its first levels name no original. */
+private boolean isInherited(StateEvent event, EventId originalId) {
+if (snapshotFrontier != StateGraph.EMPTY_FRONTIER) { return streamLevelCopies(source, event, originalId).anyMatch(this::isInSnapshot); }
+return links.listHeldPredecessors(target).stream().anyMatch(room -> room.findPosition(originalId) >= 0 || streamLevelCopies(room, event, originalId).findAny().isPresent());
+}
+
+private static Stream<StateEvent> streamLevelCopies(Room room, StateEvent event, EventId originalId) {
+return event.getType().equals(EventTypes.POWER_LEVELS) && !originalId.equals(event.getId())
+? room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "").stream().filter(copy -> originalId.equals(findOriginalId(room, copy)))
+: Stream.empty();
+}
+
+/** An erased event has lost the ID of its original, and counts as a copy of any. */
     private boolean hasCopy(StateEvent event, EventId originalId, Membership membership) {
         return target.getStateGraph().listEventsOfKey(event.getType(), event.getStateKey()).stream()
                 .filter(candidate -> candidate.getMembership() == membership)
@@ -220,11 +239,8 @@ final class StateCopier {
         if (isOwnMembership(cause)) {
             return membership == Membership.LEAVE || state.getJoinRule().equals("public");
         }
-        StateEvent member = state.get(EventTypes.MEMBER, cause.getSender());
-        if (member != null
-                && !Memberships.isPresent(member.getMembership())
-                && !isOwnMembership(member)
-                && !isCopy(member)) {
+        Membership senderMembership = state.getMembership(cause.getSender());
+if (senderMembership != Membership.JOIN && senderMembership != Membership.INVITE) {
             return false;
         }
         PowerLevels levels = state.getPowerLevels();
@@ -279,8 +295,11 @@ final class StateCopier {
         LevelDocument current = LevelDocument.parseContent(content);
         PowerLevels levels = target.getCurrentState().getPowerLevels();
         long senderLevel = levels.getUserLevel(event.getSender());
-        for (LevelDocument.Entry entry : before.listDifferences(after)) {
+        // Like a ban, a user's level is copied also after the tombstone, which its sender may not have seen yet.
+boolean includesThresholds = concernsReplacement(event);
+for (LevelDocument.Entry entry : before.listDifferences(after)) {
             boolean isUser = entry.section().equals(LevelDocument.USERS);
+if (!isUser && !includesThresholds) { continue; }
             long absentLevel = isUser ? levels.getDefaultUserLevel() : Long.MIN_VALUE;
             long oldLevel = isUser
                     ? levels.getUserLevel(entry.name())

@@ -94,12 +94,15 @@ final class UpgradeLinks {
                         && listPredecessorIds(room).contains(findPredecessorId(successor)));
     }
 
-    /** Like {@link #isReplacement}, but a tombstone must confirm each predecessor on the way, which any room can claim. */
-    boolean isConfirmedReplacement(Room room, Room successor) {
-        return listConfirmedChain(room).stream().anyMatch(listed -> isPredecessor(listed, successor));
-    }
+    /**
+ * Returns the rooms from the predecessor of {@code successor} to {@code room}, oldest first. It is empty unless a tombstone confirms
+ * each predecessor on the way, which any room can claim.
+ */
+List<Room> listReplacedRooms(Room room, Room successor) {
+return listConfirmedChain(room).reversed().stream().dropWhile(listed -> !isPredecessor(listed, successor)).toList();
+}
 
-    /** Returns the room from which confirmed upgrades have led to {@code room}. */
+/** Returns the room from which confirmed upgrades have led to {@code room}. */
     Room findFirstRoom(Room room) {
         return listConfirmedChain(room).getLast();
     }
@@ -144,14 +147,9 @@ final class UpgradeLinks {
         return current;
     }
 
-    /** Returns whether a predecessor of {@code room} holds the event {@code eventId}. */
-    boolean isPredecessorEvent(Room room, EventId eventId) {
-        return listPredecessorIds(room).stream()
-                .map(rooms::findRoom)
-                .anyMatch(predecessor -> predecessor != null && predecessor.findPosition(eventId) >= 0);
-    }
+    List<Room> listHeldPredecessors(Room room) { return listPredecessorIds(room).stream().map(rooms::findRoom).filter(Objects::nonNull).toList(); }
 
-    static boolean isPredecessor(Room room, Room successor) {
+static boolean isPredecessor(Room room, Room successor) {
         return room.getId().equals(findPredecessorId(successor));
     }
 
