@@ -110,6 +110,10 @@ public final class Accounts implements AutoCloseable {
         return requireNonNull(roomIds.get(room));
     }
 
+    boolean hasRoom(String roomId) {
+        return roomIndexes.containsKey(roomId);
+    }
+
     int getRoomIndex(String roomId) {
         return requireNonNull(roomIndexes.get(roomId), () -> "room " + roomId + " is not in the scenario");
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.lab.matrix.HttpEndpoint;
 import org.dunmore.weft.lab.matrix.MatrixClient;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +126,7 @@ public final class SyncClients implements AutoCloseable {
         final @Nullable Observer observer;
         final CompletableFuture<Void> initialSync = new CompletableFuture<>();
         final boolean hasPartialView;
+        final Set<String> noticeRoomIds = new HashSet<>();
 
         /** Completes when a request that started after its creation has an empty response. */
         volatile CompletableFuture<Void> finalRead = CompletableFuture.completedFuture(null);
@@ -180,7 +183,8 @@ public final class SyncClients implements AutoCloseable {
         boolean readResponse(byte[] json, int length) {
             long nowMicros = clock.getMicros();
             try {
-                SyncResponse response = SyncResponse.parseResponse(json, length, table);
+                SyncResponse response =
+                        SyncResponse.parseResponse(json, length, table, roomId -> isNoticeRoom(roomId, json, length));
                 response.timelines().forEach(timeline -> recordTimeline(timeline, nowMicros));
                 since = response.nextBatch();
                 if (observer != null && startedAfterRun && response.timelines().isEmpty()) {
@@ -193,6 +197,22 @@ public final class SyncClients implements AutoCloseable {
                 return false;
             }
             return true;
+        }
+
+        /** A user whose change a heal cancels gets a room of server notices. Any other room outside the scenario is an error. */
+        boolean isNoticeRoom(String roomId, byte[] json, int length) {
+            if (!accounts.hasRoom(roomId)
+                    && !noticeRoomIds.contains(roomId)
+                    && Json.MAPPER
+                            .readTree(json, 0, length)
+                            .at("/rooms/join")
+                            .path(roomId)
+                            .findValuesAsString("sender")
+                            .stream()
+                            .anyMatch(sender -> sender.startsWith("@Weft:"))) {
+                noticeRoomIds.add(roomId);
+            }
+            return noticeRoomIds.contains(roomId);
         }
 
         void recordTimeline(SyncResponse.Timeline timeline, long nowMicros) {

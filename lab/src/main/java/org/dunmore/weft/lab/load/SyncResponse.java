@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
@@ -11,7 +12,7 @@ import tools.jackson.core.JsonToken;
 record SyncResponse(String nextBatch, List<Timeline> timelines) {
     record Timeline(String roomId, boolean limited, List<EventTable.Entry> events) {}
 
-    static SyncResponse parseResponse(byte[] json, int length, EventTable table) {
+    static SyncResponse parseResponse(byte[] json, int length, EventTable table, Predicate<String> isSkippedRoom) {
         String nextBatch = null;
         List<Timeline> timelines = new ArrayList<>();
         ResponseBody body = new ResponseBody(json, length);
@@ -21,7 +22,8 @@ record SyncResponse(String nextBatch, List<Timeline> timelines) {
                 parser.nextToken();
                 switch (name) {
                     case "next_batch" -> nextBatch = parser.getString();
-                    case "rooms" -> visitField(parser, "join", () -> readRooms(parser, body, table, timelines));
+                    case "rooms" ->
+                        visitField(parser, "join", () -> readRooms(parser, body, table, isSkippedRoom, timelines));
                     default -> parser.skipChildren();
                 }
             }
@@ -29,10 +31,19 @@ record SyncResponse(String nextBatch, List<Timeline> timelines) {
         return new SyncResponse(requireNonNull(nextBatch, "the /sync response has no next_batch"), timelines);
     }
 
-    private static void readRooms(JsonParser parser, ResponseBody body, EventTable table, List<Timeline> timelines) {
+    private static void readRooms(
+            JsonParser parser,
+            ResponseBody body,
+            EventTable table,
+            Predicate<String> isSkippedRoom,
+            List<Timeline> timelines) {
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String roomId = parser.currentName();
             parser.nextToken();
+            if (isSkippedRoom.test(roomId)) {
+                parser.skipChildren();
+                continue;
+            }
             visitField(parser, "timeline", () -> timelines.add(readTimeline(roomId, parser, body, table)));
         }
     }

@@ -33,7 +33,7 @@ class SyncResponseTest {
         try (RecordFile file = new RecordFile(directory, "events")) {
             EventTable table = new EventTable(file, Map.of("b", 5), (_, _) -> false);
             SyncResponse response =
-                    SyncResponse.parseResponse(json.getBytes(UTF_8), json.getBytes(UTF_8).length, table);
+                    SyncResponse.parseResponse(json.getBytes(UTF_8), json.getBytes(UTF_8).length, table, _ -> false);
 
             EventTable.Entry first = new EventTable.Entry(0, 0, ID, 5, 9);
             SyncResponse.Timeline expected =
@@ -87,7 +87,7 @@ class SyncResponseTest {
     private static List<Integer> readIndexes(EventTable table, String events) {
         String json =
                 "{\"rooms\":{\"join\":{\"!r\":{\"timeline\":{\"events\":[" + events + "]}}}},\"next_batch\":\"n\"}";
-        return SyncResponse.parseResponse((json + "stale").getBytes(UTF_8), json.length(), table)
+        return SyncResponse.parseResponse((json + "stale").getBytes(UTF_8), json.length(), table, _ -> false)
                 .timelines()
                 .getFirst()
                 .events()

@@ -139,20 +139,28 @@ final class ApiFixture implements TimeSource, CommitGate {
                 new PollInterval(),
                 gateway.replicatedStore,
                 rooms,
-                gateway, this, createCommitGate(rooms)));
+                gateway,
+                this,
+                createCommitGate(rooms)));
         LogInbox.mergeRecords(gateway.replicatedStore);
     }
 
     /** The background tasks of an instance outlast its restart, so its storage becomes unavailable then. */
-private CommitGate createCommitGate(RoomRegistry instanceRooms) {
-return new CommitGate() {
-@Override public CompletableFuture<Void> awaitDurable() { return ApiFixture.this.awaitDurable(); }
+    private CommitGate createCommitGate(RoomRegistry instanceRooms) {
+        return new CommitGate() {
+            @Override
+            public CompletableFuture<Void> awaitDurable() {
+                return ApiFixture.this.awaitDurable();
+            }
 
-@Override public boolean isStorageAvailable() { return ApiFixture.this.isStorageAvailable() && rooms.equals(instanceRooms); }
-};
-}
+            @Override
+            public boolean isStorageAvailable() {
+                return ApiFixture.this.isStorageAvailable() && rooms.equals(instanceRooms);
+            }
+        };
+    }
 
-void restartServer() {
+    void restartServer() {
         restartServer(ServerConfig.Registration.OPEN, false);
     }
 

@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.core.auth.RoomVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,12 +38,14 @@ class InviteeReleaseTest {
     }
 
     @Test
-void newRoomHasTheNewestVersionOfThePreviousRelease() {
-server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), true));
-assertVersionOfNewRoom(false, "org.dunmore.weft.1");
-}
+    void newRoomHasTheNewestVersionOfThePreviousRelease() {
+        server.gateway.peerStatuses =
+                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), true));
+        assertVersionOfNewRoom(false, "org.dunmore.weft.1");
+    }
 
-@Test void inviteToAnUnsupportedVersionIsRefused() {
+    @Test
+    void inviteToAnUnsupportedVersionIsRefused() {
         makePeerReachable(true);
 
         amal.changeMembership(amal.createRoom("{}"), "invite", INVITEE_ID)

@@ -184,17 +184,18 @@ class RoomUpgradeTest {
     }
 
     @Test
-void moderatorWhoHasLeftTheReplacementCannotBanThroughTheOldRoom() {
-String newId = upgradeRoom(amal, roomId);
-awaitMembers(newId, amal, ali, bo, bea);
-bo.post("/rooms/" + newId + "/leave", "{}").assertOk();
-federation.exchangeEvents();
-bo.changeMembership(roomId, "ban", ali.id).assertOk();
-federation.runBackgroundWork();
-assertMembership(newId, ali.id, "join");
-}
+    void moderatorWhoHasLeftTheReplacementCannotBanThroughTheOldRoom() {
+        String newId = upgradeRoom(amal, roomId);
+        awaitMembers(newId, amal, ali, bo, bea);
+        bo.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.exchangeEvents();
+        bo.changeMembership(roomId, "ban", ali.id).assertOk();
+        federation.runBackgroundWork();
+        assertMembership(newId, ali.id, "join");
+    }
 
-@Test void laterDecisionsStayAfterTheRecordOfFinishedStepsIsLost() {
+    @Test
+    void laterDecisionsStayAfterTheRecordOfFinishedStepsIsLost() {
         amal.changeMembership(roomId, "ban", ali.id).assertOk();
         String newId = upgradeRoom(amal, roomId);
         awaitMembers(newId, amal, bo, bea);

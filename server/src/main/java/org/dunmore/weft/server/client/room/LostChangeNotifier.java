@@ -52,18 +52,21 @@ public final class LostChangeNotifier {
         static final Checkpoint EMPTY = new Checkpoint(StateGraph.EMPTY_FRONTIER, 0);
 
         Checkpoint(Room room) {
-            this(room.getCurrentFrontier(), room.getStateGraph().getCommittedEventCount()); }
+            this(room.getCurrentFrontier(), room.getStateGraph().getCommittedEventCount());
+        }
 
-/** Returns whether each later state event follows all others. Such an event cancels nothing. */
-boolean isFollowedSequentially(StateGraph graph) {
-int expectedFrontier = frontier;
-for (int index = eventCount; index < graph.getCommittedEventCount(); index++) {
-StateEvent event = graph.getEvent(index);
-if (event.getFrontierBefore() != expectedFrontier) { return false; }
-expectedFrontier = event.getFrontierAfter();
-}
-return true;
-}
+        /** Returns whether each later state event follows all others. Such an event cancels nothing. */
+        boolean isFollowedSequentially(StateGraph graph) {
+            int expectedFrontier = frontier;
+            for (int index = eventCount; index < graph.getCommittedEventCount(); index++) {
+                StateEvent event = graph.getEvent(index);
+                if (event.getFrontierBefore() != expectedFrontier) {
+                    return false;
+                }
+                expectedFrontier = event.getFrontierAfter();
+            }
+            return true;
+        }
     }
 
     private record Loss(StateEvent event, String description) {}
@@ -89,13 +92,17 @@ return true;
     }
 
     private void handleAppend(Room room) {
-        if (!LevelDocument.storesDeltas(room) || scheduledRoomIds.contains(room.getId())) { return; }
-Checkpoint checkpoint = checkpoints.getOrDefault(room.getId(), Checkpoint.EMPTY);
-if (checkpoint.frontier == room.getCurrentFrontier()) { return; }
-if (checkpoint.isFollowedSequentially(room.getStateGraph())) {
-checkpoints.put(room.getId(), new Checkpoint(room));
-} else {
-scheduledRoomIds.add(room.getId());
+        if (!LevelDocument.storesDeltas(room) || scheduledRoomIds.contains(room.getId())) {
+            return;
+        }
+        Checkpoint checkpoint = checkpoints.getOrDefault(room.getId(), Checkpoint.EMPTY);
+        if (checkpoint.frontier == room.getCurrentFrontier()) {
+            return;
+        }
+        if (checkpoint.isFollowedSequentially(room.getStateGraph())) {
+            checkpoints.put(room.getId(), new Checkpoint(room));
+        } else {
+            scheduledRoomIds.add(room.getId());
             scheduleCheck(room.getId(), 0, false);
         }
     }

@@ -143,26 +143,32 @@ final class RoomMigration {
     }
 
     /** After concurrent upgrades, this room's predecessors go first: a demotion here must follow the promotion that it ends. */
-CompletableFuture<Void> copyLateChanges() {
-Room successor = findSuccessor();
-if (successor == null) { return CompletableFuture.completedFuture(null); }
-return SlicedLoop.runSteps(context, links.listReplacedRooms(room, successor), source -> copyChanges(source, successor));
-}
+    CompletableFuture<Void> copyLateChanges() {
+        Room successor = findSuccessor();
+        if (successor == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return SlicedLoop.runSteps(
+                context, links.listReplacedRooms(room, successor), source -> copyChanges(source, successor));
+    }
 
-/** Copies the changes of local senders, and all others if a local user has upgraded the room: either server may be gone. */
-private CompletableFuture<Void> copyChanges(Room source, Room successor) {
-StateCopier copier = new StateCopier(context.store(), links, source, successor);
-return SlicedLoop.runSteps(context, copier.listLateChanges(), event -> {
-String[] key = {source.getId().toString(), successorId.toString(), event.getId().toString()};
-return Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
-.filter(userId -> isLocalMember(successor, userId) && !finishedSteps.contains(key))
-.findFirst()
-.map(authorId -> copyEvent(copier, event, authorId).thenRun(() -> finishedSteps.put(JsonFields.createObject(), key)))
-.orElseGet(() -> CompletableFuture.completedFuture(null));
-});
-}
+    /** Copies the changes of local senders, and all others if a local user has upgraded the room: either server may be gone. */
+    private CompletableFuture<Void> copyChanges(Room source, Room successor) {
+        StateCopier copier = new StateCopier(context.store(), links, source, successor);
+        return SlicedLoop.runSteps(context, copier.listLateChanges(), event -> {
+            String[] key = {
+                source.getId().toString(), successorId.toString(), event.getId().toString()
+            };
+            return Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
+                    .filter(userId -> isLocalMember(successor, userId) && !finishedSteps.contains(key))
+                    .findFirst()
+                    .map(authorId -> copyEvent(copier, event, authorId)
+                            .thenRun(() -> finishedSteps.put(JsonFields.createObject(), key)))
+                    .orElseGet(() -> CompletableFuture.completedFuture(null));
+        });
+    }
 
-private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
+    private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
         return services.rooms().prepareRoom(successorId).thenAccept(successor -> {
             // An unban precedes the invite of a user who has returned.
             if (authorCopy(copier, successor, event, authorId) && Memberships.isPresent(event.getMembership())) {

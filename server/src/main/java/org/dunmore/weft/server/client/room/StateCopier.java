@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client.room;
 
-import org.dunmore.weft.server.http.MatrixException;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
@@ -25,6 +24,7 @@ import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.Seals;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -57,17 +57,22 @@ final class StateCopier {
         this.source = source;
         this.target = target;
         tombstones = links.listTombstones(source);
-        snapshotFrontier =
-                UpgradeLinks.isPredecessor(source, target) ? findTombstone().getFrontierBefore() : StateGraph.EMPTY_FRONTIER;
+        snapshotFrontier = UpgradeLinks.isPredecessor(source, target)
+                ? findTombstone().getFrontierBefore()
+                : StateGraph.EMPTY_FRONTIER;
     }
 
     /** The room of a concurrent upgrade can name the replacement before the tombstone of their predecessor has arrived. */
-private StateEvent findTombstone() {
-return tombstones.stream().filter(tombstone -> tombstone.successorId().equals(target.getId())).findFirst()
-.orElseThrow(() -> MatrixException.createNotFoundError(source.getId() + " has no tombstone for " + target.getId())).event();
-}
+    private StateEvent findTombstone() {
+        return tombstones.stream()
+                .filter(tombstone -> tombstone.successorId().equals(target.getId()))
+                .findFirst()
+                .orElseThrow(() ->
+                        MatrixException.createNotFoundError(source.getId() + " has no tombstone for " + target.getId()))
+                .event();
+    }
 
-/** Returns the state that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
+    /** Returns the state that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
     List<StateEvent> listSnapshot() {
         return source
                 .getState(snapshotFrontier)
@@ -92,7 +97,8 @@ return tombstones.stream().filter(tombstone -> tombstone.successorId().equals(ta
                 }
             }
         });
-        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream().filter(event -> snapshotFrontier != StateGraph.EMPTY_FRONTIER || event.getReplacedEvent() != null)
+        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
+                .filter(event -> snapshotFrontier != StateGraph.EMPTY_FRONTIER || event.getReplacedEvent() != null)
                 .forEach(changes::add);
         changes.removeIf(event -> graph.includesEvent(snapshotFrontier, event));
         changes.sort(Comparator.comparingInt(StateEvent::getPosition));
@@ -146,18 +152,23 @@ return tombstones.stream().filter(tombstone -> tombstone.successorId().equals(ta
     }
 
     /** Returns whether the replacement gets the change from its own predecessors. Its first levels name no original. */
-private boolean isInherited(StateEvent event, EventId originalId) {
-if (snapshotFrontier != StateGraph.EMPTY_FRONTIER) { return streamLevelCopies(source, event, originalId).anyMatch(this::isInSnapshot); }
-return links.listHeldPredecessors(target).stream().anyMatch(room -> room.findPosition(originalId) >= 0 || streamLevelCopies(room, event, originalId).findAny().isPresent());
-}
+    private boolean isInherited(StateEvent event, EventId originalId) {
+        if (snapshotFrontier != StateGraph.EMPTY_FRONTIER) {
+            return streamLevelCopies(source, event, originalId).anyMatch(this::isInSnapshot);
+        }
+        return links.listHeldPredecessors(target).stream()
+                .anyMatch(room -> room.findPosition(originalId) >= 0
+                        || streamLevelCopies(room, event, originalId).findAny().isPresent());
+    }
 
-private static Stream<StateEvent> streamLevelCopies(Room room, StateEvent event, EventId originalId) {
-return event.getType().equals(EventTypes.POWER_LEVELS) && !originalId.equals(event.getId())
-? room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "").stream().filter(copy -> originalId.equals(findOriginalId(room, copy)))
-: Stream.empty();
-}
+    private static Stream<StateEvent> streamLevelCopies(Room room, StateEvent event, EventId originalId) {
+        return event.getType().equals(EventTypes.POWER_LEVELS) && !originalId.equals(event.getId())
+                ? room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
+                        .filter(copy -> originalId.equals(findOriginalId(room, copy)))
+                : Stream.empty();
+    }
 
-/** An erased event has lost the ID of its original, and counts as a copy of any. */
+    /** An erased event has lost the ID of its original, and counts as a copy of any. */
     private boolean hasCopy(StateEvent event, EventId originalId, Membership membership) {
         return target.getStateGraph().listEventsOfKey(event.getType(), event.getStateKey()).stream()
                 .filter(candidate -> candidate.getMembership() == membership)
@@ -240,7 +251,7 @@ return event.getType().equals(EventTypes.POWER_LEVELS) && !originalId.equals(eve
             return membership == Membership.LEAVE || state.getJoinRule().equals("public");
         }
         Membership senderMembership = state.getMembership(cause.getSender());
-if (senderMembership != Membership.JOIN && senderMembership != Membership.INVITE) {
+        if (senderMembership != Membership.JOIN && senderMembership != Membership.INVITE) {
             return false;
         }
         PowerLevels levels = state.getPowerLevels();
@@ -296,10 +307,12 @@ if (senderMembership != Membership.JOIN && senderMembership != Membership.INVITE
         PowerLevels levels = target.getCurrentState().getPowerLevels();
         long senderLevel = levels.getUserLevel(event.getSender());
         // Like a ban, a user's level is copied also after the tombstone, which its sender may not have seen yet.
-boolean includesThresholds = concernsReplacement(event);
-for (LevelDocument.Entry entry : before.listDifferences(after)) {
+        boolean includesThresholds = concernsReplacement(event);
+        for (LevelDocument.Entry entry : before.listDifferences(after)) {
             boolean isUser = entry.section().equals(LevelDocument.USERS);
-if (!isUser && !includesThresholds) { continue; }
+            if (!isUser && !includesThresholds) {
+                continue;
+            }
             long absentLevel = isUser ? levels.getDefaultUserLevel() : Long.MIN_VALUE;
             long oldLevel = isUser
                     ? levels.getUserLevel(entry.name())

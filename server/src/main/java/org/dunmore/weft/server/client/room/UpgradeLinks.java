@@ -8,7 +8,6 @@ import java.util.function.Function;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -95,14 +94,16 @@ final class UpgradeLinks {
     }
 
     /**
- * Returns the rooms from the predecessor of {@code successor} to {@code room}, oldest first. It is empty unless a tombstone confirms
- * each predecessor on the way, which any room can claim.
- */
-List<Room> listReplacedRooms(Room room, Room successor) {
-return listConfirmedChain(room).reversed().stream().dropWhile(listed -> !isPredecessor(listed, successor)).toList();
-}
+     * Returns the rooms from the predecessor of {@code successor} to {@code room}, oldest first. It is empty unless a tombstone confirms
+     * each predecessor on the way, which any room can claim.
+     */
+    List<Room> listReplacedRooms(Room room, Room successor) {
+        return listConfirmedChain(room).reversed().stream()
+                .dropWhile(listed -> !isPredecessor(listed, successor))
+                .toList();
+    }
 
-/** Returns the room from which confirmed upgrades have led to {@code room}. */
+    /** Returns the room from which confirmed upgrades have led to {@code room}. */
     Room findFirstRoom(Room room) {
         return listConfirmedChain(room).getLast();
     }
@@ -147,9 +148,14 @@ return listConfirmedChain(room).reversed().stream().dropWhile(listed -> !isPrede
         return current;
     }
 
-    List<Room> listHeldPredecessors(Room room) { return listPredecessorIds(room).stream().map(rooms::findRoom).filter(Objects::nonNull).toList(); }
+    List<Room> listHeldPredecessors(Room room) {
+        return listPredecessorIds(room).stream()
+                .map(rooms::findRoom)
+                .filter(Objects::nonNull)
+                .toList();
+    }
 
-static boolean isPredecessor(Room room, Room successor) {
+    static boolean isPredecessor(Room room, Room successor) {
         return room.getId().equals(findPredecessorId(successor));
     }
 
