@@ -37,6 +37,9 @@ Deletions need records. A version vector for the whole log would avoid them, but
 | A replica that is unreachable for 10 minutes can be replaced by any reachable one | In the simulator, the first server to reconnect after a 33-minute split got 1,010 records during the heal | A substitute must have been connected while the dial failed. The heal then sends 1 record |
 | Old logs can go once all replicas have the new one | A replica at its limit of logs refused the new one for good, in 2 of the first 3,628 random seeds | Old logs are handled first, and a refusing replica drops the closed ones. 5,000 seeds pass |
 | The recovery key should open every log that it can | On real servers it reopened the log of a replaced key, which may have been stolen | It opens the newest, whose rows close the others |
+| A write that changes nothing needs no record | After a restore in a split, the deletion of a lost device and a return to the backup's value were undone at the heal | Until the disk is verified, such writes get records |
+| What a disk wrote follows what it lost | A backup kept that flag, so its older password replaced the operator's later one | A restore clears the flag |
+| Data with a known loss is older than an upgraded store | An earlier release may have served on it for days, and its deactivations were undone | Only a loss that this release stored lowers the rank |
 | All rows are equally urgent | By calculation, one message with 20 local readers causes 13 kB of read markers on the uplink | Markers reach other sites every 10 minutes |
 
 ## Unavoidable limits

@@ -122,7 +122,7 @@ public final class Node implements Protocol, RoomGateway {
             RandomGenerator random) {
         scheduler = new Scheduler(time, random);
         ReplicatedStore replicatedStore =
-                new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null, random::nextLong);
+                new ReplicatedStore(store, identity, DataLoss.isStoredSinceUpgrade(store), random::nextLong);
         context = new NodeContext(
                 identity,
                 trustRoot,

@@ -101,7 +101,7 @@ public final class Ed25519 {
      * Returns whether {@code key} is canonical and not of small order. Providers differ on other keys, and so do one
      * provider's implementations for different processors, so those keys never reach the provider.
      */
-    public static boolean isAcceptableKey(ServerKey key) {
+    static boolean isAcceptableKey(ServerKey key) {
         byte[] littleEndian = key.toBytes();
         byte[] bigEndian = new byte[ServerKey.BYTES];
         for (int index = 0; index < ServerKey.BYTES; index++) {

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.serverlog;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -83,6 +85,19 @@ public final class LogIndex {
         store.scanPrefix(Table.LOG_INDEX.createKey(), (_, value) -> entries.add(Entry.decodeEntry(value)));
         entries.sort(Comparator.comparingLong(Entry::deletionNumber));
         return entries;
+    }
+
+    /** Records in a restored backup that its writes need not follow any concurrent one. */
+    public static void clearAuthorship(KeyValueStore store) {
+        for (byte[] key : store.listKeys(Table.LOG_INDEX.createKey())) {
+            Entry entry = Entry.decodeEntry(requireNonNull(store.get(key)));
+            if (entry.authored) {
+                store.put(
+                        key,
+                        new Entry(entry.key, entry.version, entry.digest, entry.byteCount, entry.deletionNumber, false)
+                                .encodeEntry());
+            }
+        }
     }
 
     /** Sets the callback for each record that is added, replaced or removed. */

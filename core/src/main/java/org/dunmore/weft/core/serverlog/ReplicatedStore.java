@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -28,6 +31,10 @@ public final class ReplicatedStore implements KeyValueStore {
             .filter(table -> table.getKind() == Table.Kind.REPLICATED)
             .toList();
 
+    /** Each write to these tables is a user's or an operator's decision, even if this disk already has its result. */
+    private static final Set<Table> DECISION_TABLES =
+            EnumSet.of(Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS);
+
     private static final @Nullable Table[] TABLES_BY_PREFIX = new Table[256];
 
     static {
@@ -46,6 +53,7 @@ public final class ReplicatedStore implements KeyValueStore {
     private @Nullable Long writerId;
     private long uniqueNumberCount;
     private boolean deferring;
+    private BooleanSupplier mayLackRows = () -> false;
 
     /** Imports the rows of {@code store} that have no record. {@code lossKnown} says that they may be outdated. */
     public ReplicatedStore(KeyValueStore store, ServerIdentity identity, boolean lossKnown, LongSupplier random) {
@@ -117,6 +125,11 @@ public final class ReplicatedStore implements KeyValueStore {
     /** Returns the log that this start has closed, because the server has a new key and no known loss. */
     public @Nullable Long findReplacedLogId() {
         return replacedLogId;
+    }
+
+    /** While {@code predicate} holds, a decision that changes no local row gets a record too, which outlasts the lost one. */
+    public void setLossPredicate(BooleanSupplier predicate) {
+        mayLackRows = predicate;
     }
 
     public LogIndex getIndex() {
@@ -211,7 +224,8 @@ public final class ReplicatedStore implements KeyValueStore {
     }
 
     private void writeRow(byte[] key, byte @Nullable [] value) {
-        if (Arrays.equals(store.get(key), value)) {
+        if (Arrays.equals(store.get(key), value)
+                && !(DECISION_TABLES.contains(findReplicatedTable(key)) && mayLackRows.getAsBoolean())) {
             return;
         }
         // A chunk's key covers its content, and the return of a deleted chunk is harmless, so chunks need no versions.

@@ -33,6 +33,17 @@ public record DataLoss(Cause cause, long wallMillis) {
         return new DataLoss(Cause.valueOf(in.readString(value.length, "cause length")), in.readLong());
     }
 
+    /** Returns false if there is no loss, or data format 6 or earlier stored it, and so may have served clients since. */
+    public static boolean isStoredSinceUpgrade(KeyValueStore store) {
+        byte[] value = store.get(Table.DATA_LOSS.createKey());
+        if (value == null) {
+            return false;
+        }
+        ByteReader in = new ByteReader(value);
+        in.readTrustedString();
+        return in.getRemaining() > Long.BYTES;
+    }
+
     /** Also discards the progress of an earlier recovery, which a backup may hold. */
     public void writeTo(KeyValueStore store) {
         UncomparedPeers.deleteFrom(store);
@@ -41,6 +52,7 @@ public record DataLoss(Cause cause, long wallMillis) {
                 new ByteWriter(32)
                         .writeString(cause.name())
                         .writeLong(wallMillis)
+                        .writeBoolean(true)
                         .toByteArray());
     }
 

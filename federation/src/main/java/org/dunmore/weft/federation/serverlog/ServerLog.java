@@ -111,6 +111,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         started = true;
         store.getIndex().setChangeListener(this::handleChange);
         recovery.setServerLogPredicate(() -> hasUnreturnedRecords() || archive.isImporting() || mergingInbox);
+        store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
         archive.startArchiving();
         mergeInbox();
         alarm.wakeNow();

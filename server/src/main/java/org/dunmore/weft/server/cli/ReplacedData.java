@@ -9,6 +9,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.serverlog.LogInbox;
+import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.media.ErasedFiles;
@@ -31,6 +32,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
     /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
     String copyLaterChanges(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
+        restored.applyWrites(LogIndex::clearAuthorship);
         if (!Database.hasDatabase(databaseDirectory)) {
             addUnlistedUploads();
             return formatWarning("there is no previous database");

@@ -3,9 +3,11 @@ package org.dunmore.weft.server.config;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,10 @@ public record RecoveryKeyFile(Path file) {
         return Files.notExists(file)
                 ? null
                 : PemFiles.read(file, "recovery public key", PEM_LABEL, bytes -> {
-                    ServerKey key = new ServerKey(bytes);
-                    if (!Ed25519.isAcceptableKey(key)) {
-                        throw new MalformedDataException("the key is non-canonical or of small order");
+                    ServerKey key = new ServerKey(Arrays.copyOf(bytes, ServerKey.BYTES));
+                    if (!Arrays.equals(bytes, encodeKey(key))) {
+                        throw new MalformedDataException(
+                                "the checksum is wrong; copy the file back, or delete it and run \"weft key create-recovery\"");
                     }
                     return key;
                 });
@@ -34,11 +37,18 @@ public record RecoveryKeyFile(Path file) {
     /** Creates a recovery key, stores its public half, and prints the secret, which is stored nowhere. */
     public void createKey(PrintWriter out) {
         RecoveryKey key = RecoveryKey.generateKey();
-        TextFiles.createPublic(
-                file, PemFiles.encode(PEM_LABEL, key.getPublicKey().toBytes()));
+        TextFiles.createPublic(file, PemFiles.encode(PEM_LABEL, encodeKey(key.getPublicKey())));
         out.println("Recovery key: " + key.formatKey());
         out.println("Write it down, and keep it secret and away from this machine. It is not shown again.");
         out.println(
                 "If the disk and the server's key are lost, \"weft key recover\" needs it to get the accounts back.");
+    }
+
+    /** Appends a checksum, because a damaged key would replace the right one on every replica. */
+    private static byte[] encodeKey(ServerKey key) {
+        return new ByteWriter()
+                .writeBytes(key.toBytes())
+                .writeBytes(Sha256.hash(key.toBytes()), 0, Long.BYTES)
+                .toByteArray();
     }
 }

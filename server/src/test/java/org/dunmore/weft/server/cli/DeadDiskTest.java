@@ -9,6 +9,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
@@ -80,6 +82,35 @@ class DeadDiskTest extends FederationFixture {
                         .path("joined_rooms"))
                 .isEmpty();
         assertThat(runOn("north", "doctor")).doesNotContain("weft key recover");
+    }
+
+    @Test
+    void damagedRecoveryPublicKeyIsReported() throws IOException {
+        Path file = directory.resolve("north/recovery.pub");
+        List<String> lines = new ArrayList<>(Files.readAllLines(file));
+        lines.set(1, (lines.get(1).startsWith("A") ? "B" : "A") + lines.get(1).substring(1));
+        Files.write(file, lines);
+        federation.stopServer("north");
+
+        assertThatThrownBy(() -> federation.startServer("north")).hasMessageContaining("checksum is wrong");
+    }
+
+    @Test
+    void returnToTheValueOfTheBackupOutlastsTheLostValue() throws Exception {
+        alice.sendRequest("PUT", ACCOUNT_DATA_PATH, Map.of());
+        runOn("north", "backup", directory.resolve("backup"));
+        alice.sendRequest("PUT", ACCOUNT_DATA_PATH, Map.of("lost", true));
+        addReplica();
+        federation.stopServer("south");
+        wipeDisk();
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+
+        alice.sendRequest("PUT", ACCOUNT_DATA_PATH, Map.of());
+        federation.startServer("south");
+        awaitReplication();
+
+        assertThat(alice.get(ACCOUNT_DATA_PATH).has("lost")).isFalse();
     }
 
     private void runRecover(String input) {

@@ -130,7 +130,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
         gateway.replicatedStore =
-                new ReplicatedStore(store, identity, DataLoss.readFrom(store) != null, new Random()::nextLong);
+                new ReplicatedStore(store, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
         gateway.observeRooms(rooms);
         api = new ClientApi(new ServerContext(
                 config,

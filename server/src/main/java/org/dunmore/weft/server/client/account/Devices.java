@@ -163,6 +163,9 @@ public final class Devices {
         ObjectNode device = devices.find(userId, deviceId);
         if (device != null) {
             revokeToken(device);
+        }
+        // An unknown device may be a lost one.
+        if (deviceId.length() <= Identifiers.MAX_BYTES) {
             devices.delete(userId, deviceId);
         }
     }
