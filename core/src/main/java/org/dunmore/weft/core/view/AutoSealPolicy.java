@@ -38,7 +38,7 @@ public final class AutoSealPolicy {
     private static final int MAX_WORK_PER_POLL = 50_000;
 
     /** The same limit for one task of a poll. */
-    private static final int MAX_WORK_PER_SLICE = 4000;
+    private static final int MAX_WORK_PER_SLICE = 1500;
 
     /** Limits the time that a poll spends on the search for provisional seals after a start. */
     private static final int MAX_INITIAL_ROOMS_PER_POLL = 16;

@@ -26,10 +26,10 @@ final class RoomImporter {
     /** A send waits for several slices on its way through the event loop. */
     static final int HASHING_SLICE_COST = 2400;
 
-    private static final long AUTHORIZATION_SLICE_WORK = 10_000;
+    private static final long AUTHORIZATION_SLICE_WORK = 4000;
 
     /** About half a second of work. */
-    private static final int MAX_AWAITED_SLICES = 50;
+    private static final int MAX_AWAITED_SLICES = 125;
 
     private final LocalRoom local;
     private final RefreshBudget refreshBudget;
