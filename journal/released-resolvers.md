@@ -40,7 +40,7 @@ Local state events now wait while replays take over a fifth of the time, for at 
 With 3 and 4, `moderated-stages` took 4.8 and 3.1 s at a load of 17, and 13.1 and 12.7 s at a load of 65. The two changes were not measured apart there. The cost: a hostile member can delay a room's state events by those 5 s.
 
 **5. Stored fork budgets.** A restart forgot which keys flood, so each attacker could again deliver 120 extensions of its old forks in 10 s. The counts now expire by running time and are stored.
-With changes 1 to 5, the confirm p99 after four restarts was 10 ms.
+With changes 1 to 5, the confirm p99 after four restarts was 10 ms, and 16 ms at a load of 40.
 
 **6. The sealer runs in slices.** Its poll took about 150 ms of each second of a heal.
 
@@ -60,6 +60,6 @@ The old and new code gave equal verdicts, states and canceled sets on 1,000 seed
 
 - A heal is quadratic in its state events.
 - `moderated-gap` peaks at up to 313 MiB, against 286 before.
-- With 20 messages and 10 state changes a second during `moderated-gap`, the confirm p99 in the heal was 0.9 to 1.4 s. Full collections of up to 290 ms are the longest pauses that we identified.
+- With 20 messages and 10 state changes a second during `moderated-gap`, the confirm p99 in the heal was 0.5 s, and a second convergence after the load took 17 s. Slices of 10 ms instead of 4 gave a p99 of 0.9 and 1.4 s. Full collections of up to 290 ms are the longest pauses that we identified.
 - A state event still waits for the whole of a costly pack that has started over once (`CostlyPackTest`). Keeping the pack's progress would need its uncommitted events, keys and frontiers renumbered.
 - An old parent still costs the load of its segment (`OldParentsTest`). An index of IDs and frontiers by position would add 36 bytes to the writes of every event, to shorten an attack that is already sliced and charged to its sender.

@@ -35,6 +35,9 @@ final class ConflictedSet {
     /** By key index: 1 plus the index of the event in the partial state. Zero for the keys outside {@link #events}. */
     private final PagedIntArray partialState;
 
+    /** The keys of the partial state. A rollback may remove their events before they are cleared. */
+    private IntArrayList writtenKeys = new IntArrayList();
+
     ConflictedSet(AuthGraph graph, WorkCounter work) {
         this.graph = graph;
         flags = graph.createArray();
@@ -102,7 +105,11 @@ final class ConflictedSet {
     }
 
     void setPartialEvent(int index) {
-        partialState.setInt(graph.getKeyIndex(index), index + 1);
+        int keyIndex = graph.getKeyIndex(index);
+        if (partialState.getInt(keyIndex) == 0) {
+            writtenKeys.add(keyIndex);
+        }
+        partialState.setInt(keyIndex, index + 1);
     }
 
     /** Returns the index of the event that every input state has for {@code keyIndex}, or NONE. */
@@ -125,9 +132,12 @@ final class ConflictedSet {
     private void clearEvents() {
         for (int i = 0; i < events.size(); i++) {
             flags.setInt(events.getInt(i), 0);
-            partialState.setInt(graph.getKeyIndex(events.getInt(i)), 0);
+        }
+        for (int i = 0; i < writtenKeys.size(); i++) {
+            partialState.setInt(writtenKeys.getInt(i), 0);
         }
         events = new IntArrayList();
+        writtenKeys = new IntArrayList();
     }
 
     private void startResolution(RoomState base, IntArrayList initialEvents) {

@@ -55,6 +55,23 @@ class ReleasedResolutionTest {
         assertThat(room.graph.getWorkCount()).isEqualTo(endWork);
     }
 
+    /** Pauses the resolution of a frontier with uncommitted events, and then removes those. */
+    private static void abandonImport(StateGraph graph, int frontier, Random random) {
+        graph.commit();
+        int fork = FrontierTable.getSingleton(1 + random.nextInt(graph.graph.size() - 1));
+        for (int index = 0; index < 3; index++) {
+            Event ban = TestEvents.createEvent(
+                    random.nextLong(),
+                    false,
+                    0,
+                    TestEvents.createMemberBody(TestRoom.CREATOR, "@u%d:s%<d".formatted(index), "ban"));
+            assertThat(graph.findViolation(fork, ban)).isNull();
+            fork = graph.addStateEvent(fork, ban, graph.graph.size());
+        }
+        graph.prepareState(graph.mergeFrontiers(new int[] {frontier, fork}, 2), SLICE_WORK);
+        graph.rollback();
+    }
+
     static long computeHash(RoomVersion version, int seed) {
         long cacheBytes = seed % 7 == 1 ? SMALL_CACHE_BYTES : PageCache.DEFAULT_MAX_BYTES;
         return new StagedHistory(version, seed, cacheBytes, createSlicer(new Random(seed))).getHash();
@@ -70,8 +87,7 @@ class ReleasedResolutionTest {
                         .toArray();
                 graph.getState(graph.mergeFrontiers(others, others.length));
                 if (random.nextInt(8) == 0) {
-                    graph.commit();
-                    graph.rollback();
+                    abandonImport(graph, frontier, random);
                 }
             }
         };
