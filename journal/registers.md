@@ -24,17 +24,28 @@ Ancestry comes from version vectors over a greedy partition into chains. In a ch
 
 | Workload | First version | Now | Longest slice now |
 |---|---|---|---|
-@BENCH@
+| Import 42,500 changes beside as many concurrent ones, and resolve after each 1,500 | 2.2 s | 2.8 s | 11 ms |
+| Then 1,000 changes on 24 servers | 0.23 s | 0.26 s | Under 1 ms |
+| Or a restart | 0.23 s | 0.27 s | 36 ms |
+| 100 forks from random parents among 85,000 events | 6.4 s | 2.2 s, with checkpoints | 10 ms |
+| 10,000 forks of one leave | 4.0 s | 0.73 s | 34 ms |
 
 Wrong guesses, in the order in which they showed:
 
 - A walk over a subject's chains seemed as cheap as the merge of a wide frontier. With 10,000 forks of one profile, `ForkFloodTest` counted 34 s of work against its limit of 3 s.
   Lists are now found by a search tree, and a winner is derived from the old one. Neither helped until the case of a register without an old winner was covered too.
 - Cheap updates seemed enough for messages. But in a heal in stages most messages have a frontier of their own, and the import, the sealer and the renderer each resolved them: 44% of a server's samples.
-  On an overloaded machine one run then took 7.2 s, and another did not converge in 180 s. Now a message of a user whom nobody has moderated, and the sealer's search for an ignored ban, need no resolution.
+  On an overloaded machine the first stage then took 7.2 s. Now a message of a user whom nobody has moderated, and the sealer's search for an ignored ban, need no resolution.
   Long resolutions also delay local state events, as those of the replays do. These changes were measured only together.
+- A run that timed out looked like that overload again. Its servers had converged in 4.4 s: the scenario runner had failed on a room of server notices in `/sync`.
 
-@SCENARIOS@
+Real servers, single runs without the checker, on 32 cores with a load average of 37 to 49:
+
+| Scenario | Result | Target |
+|---|---|---|
+| `moderated-gap` | **6.1 s**, with 6.6 s of a server's CPU until its client had caught up | 5 s |
+| `moderated-stages`, first stage, servers only | **4.4 s** | 2 s |
+| `floods-and-restarts`, confirm p99 | 21 ms after the restarts; **83 ms** over the whole run | 50 ms |
 
 Open: only imports resolve in slices. A client's read of an old state, and a single step over a long chain of invites or thousands of forks, run to their end.
 After a restart there are no checkpoints until old states are read again.
