@@ -3,6 +3,7 @@
 import base64
 import json
 import random
+import shutil
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -89,6 +90,7 @@ class StorageTest(ClusterTestCase):
         self.run_operator_command(1, "backup", self.directory / "backup")
         await_convergence(room_id, users[:2])
         self.run_cluster_command("kill", "0,1")
+        shutil.rmtree(self.servers[1]["data_directory"])
         self.run_operator_command(1, "restore", self.directory / "backup")
         # Each joiner's only source is a server that received at least half of the history.
         for source, joiner in [(1, 2), (2, 3)]:

@@ -4,7 +4,7 @@ import { isObject, parseValidContent } from "./content.js";
 import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";
 import { CREATE, MEMBER, POWER_LEVELS } from "./event-types.js";
 import { computeId } from "./identifiers.js";
-import { findLevel, listEntries } from "./level-entries.js";
+import { findLevel, listEntries, PROPERTY_DEFAULTS } from "./level-entries.js";
 import { expandDelta } from "./served-levels.js";
 import { hasEmptyKey } from "./state.js";
 
@@ -69,9 +69,23 @@ export function hasRedactableContent(event) {
   return !isOriginalContent(event, getRedactedContent(event));
 }
 
+/**
+ * Whether `sent` has a level that no event wrote. It cannot be stale, so the delta has dropped a change.
+ * @param {RoomEvent} event @param {Content} sent
+ */
+function hasUnwrittenLevel({ room }, sent) {
+  const { rules, registers } = room.stateGraph;
+  return listEntries(sent).some(
+    ({ section, name, level }) =>
+      !(section ? section === "users" && rules?.creators.has(name) : level === PROPERTY_DEFAULTS[name]) &&
+      !registers?.table.getRegister(section, name).writes.some(({ entry }) => entry?.level === level),
+  );
+}
+
 /** @param {RoomEvent} event @param {Content} sent */
 export function isSentContent(event, sent) {
   if (isDelta(event)) {
+    if (hasUnwrittenLevel(event, sent)) return false;
     return listEntries(getContent(event)).every(
       ({ section, name, level }) => (findLevel(sent, section, name) ?? null) === level,
     );

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findUndoneChanges } from "../src/check-causality.js";
 import { REGISTER_VERSION } from "../src/authorization.js";
+import { isSentContent } from "../src/client-content.js";
 import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "../src/event-types.js";
 import { EMPTY_FRONTIER, StateGraph } from "../src/state-graph.js";
 import { createRandom } from "./random.js";
@@ -58,6 +59,19 @@ test("edits of different entries merge, and the stricter edit of one entry wins"
   const first = history.setLevels(history.start, CREATOR, { users: { [BO]: 50 }, invite: 10 });
   const second = history.setLevels(history.start, ANA, { users: { [CY]: 50 }, invite: 20 });
   assert.deepEqual(history.mergeLevels(first, second), { invite: 20, users: { [ANA]: 100, [BO]: 50, [CY]: 50 } });
+});
+
+test("a delta may omit a stale level of its request, but not a new one", () => {
+  const history = new History();
+  const demotion = history.setLevels(history.start, CREATOR, { users: { [ANA]: 0 } });
+  const delta = { users: { [BO]: 50 } };
+  history.setLevels(demotion, CREATOR, delta);
+  const room = { stateGraph: history.graph };
+  const event = { room, type: POWER_LEVELS, stateKey: "", content: JSON.stringify(delta) };
+  const users = { [CREATOR]: 100, [ANA]: 100, [BO]: 50 };
+  assert.ok(isSentContent(event, { users, ban: 50 }));
+  assert.ok(!isSentContent(event, { users, ban: 60 }));
+  assert.ok(!isSentContent(event, { users: { ...users, [CY]: 50 } }));
 });
 
 test("a ban cancels a concurrent promotion by its target, and what depends on it", () => {

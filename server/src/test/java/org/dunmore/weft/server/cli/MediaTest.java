@@ -330,7 +330,7 @@ class MediaTest extends FederationFixture {
         citeFile(alice, roomId, uri);
         awaitEqualRooms();
         federation.stopServer("north");
-        Files.delete(directory.resolve("north/data/CURRENT"));
+        deleteDatabase("north");
         if (isCopiedBack) {
             Files.move(getUploadPath("north", uri), directory.resolve("upload"));
         }
@@ -458,8 +458,9 @@ class MediaTest extends FederationFixture {
         assertThat(downloadFile(carol, uri).body()).isEqualTo(CONTENT);
     }
 
-    @Test
-    void restoredServerKeepsAnUploadUntilItsOtherRoomsAreBack() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredServerKeepsAnUploadUntilItsOtherRoomsAreBack(boolean isDatabaseLost) throws Exception {
         addSouth();
         federation.addServer("west");
         JsonClient carol = federation.registerUser("west", "carol");
@@ -475,6 +476,9 @@ class MediaTest extends FederationFixture {
         awaitEqualRooms();
         federation.stopServer("north");
         federation.stopServer("west");
+        if (isDatabaseLost) {
+            deleteDatabase("north");
+        }
 
         runOn("north", "restore", directory.resolve("backup"));
         federation.startServer("north");
@@ -696,6 +700,15 @@ class MediaTest extends FederationFixture {
         runOn("north", "restore", backup);
         federation.startServer("north");
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+    }
+
+    /** Deletes the data of {@code serverName} apart from its media. */
+    private void deleteDatabase(String serverName) throws IOException {
+        Path media = Files.move(getMediaDirectory(serverName), directory.resolve("kept-media"));
+        Path dataDirectory = directory.resolve(serverName + "/data");
+        DataDirectories.deleteDirectory(dataDirectory);
+        Files.createDirectory(dataDirectory);
+        Files.move(media, getMediaDirectory(serverName));
     }
 
     private void restartWithSettings(String serverName, String settings) throws IOException {

@@ -26,21 +26,27 @@ class UpgradeTest {
 
     @ParameterizedTest
     @CsvSource({
-        "format-3, 2, false",
-        "format-3, 2, true",
-        "format-5-damaged, 4, false",
-        "format-5-damaged, 4, true",
-        "format-6, 2, false",
-        "format-6, 2, true"
+        "format-3, 2, true, false",
+        "format-3, 2, true, true",
+        "format-3, 2, false, true",
+        "format-5-damaged, 4, true, false",
+        "format-5-damaged, 4, true, true",
+        "format-5-damaged, 4, false, true",
+        "format-6, 2, true, false",
+        "format-6, 2, true, true",
+        "format-6, 2, false, true"
     })
-    void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean fromBackup) throws Exception {
+    void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean hasData, boolean fromBackup) throws Exception {
         extractFixture(archiveName);
         JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected.json"));
         String roomId = expected.path("room_id").asString();
         try (LocalFederation federation = new LocalFederation(directory)) {
             Path config = federation.getConfigFile("north");
             Files.writeString(config, Files.readString(config).replaceAll("127\\.0\\.0\\.1:[0-9]+", "127.0.0.1:0"));
-            if (fromBackup) {
+            if (!hasData) {
+                DataDirectories.deleteDirectory(directory.resolve("north/data"));
+                LocalFederation.runCommand("restore", directory.resolve("backup"), "--config", config);
+            } else if (fromBackup) {
                 assertThat(LocalFederation.runCommand("restore", directory.resolve("backup"), "--config", config))
                         .contains("accounts, logins, tokens, revocations and uploads are kept");
             }
@@ -56,7 +62,7 @@ class UpgradeTest {
                     .forEach(entry -> assertIncludes(alice.get(entry.getKey()), entry.getValue(), entry.getKey()));
             assertSessionContinues(alice, expected);
             assertThat(alice.get("/sync").toString().contains("org.example.late"))
-                    .isTrue();
+                    .isEqualTo(hasData);
             assertNewServerReceivesHistoryAndInvite(federation, expected);
 
             LocalFederation.runCommand("backup", directory.resolve("new-backup"), "--config", config);

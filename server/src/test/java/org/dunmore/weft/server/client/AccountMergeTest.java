@@ -9,6 +9,7 @@ import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.config.ServerConfig.Registration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,6 +199,26 @@ class AccountMergeTest {
         assertThat(listValidTokens(oldToken)).isEmpty();
         assertThat(listValidPasswords().contains(OLD_PASSWORD)).isEqualTo(change.equals("logout"));
         assertThat(restored.api.getAccounts().listUserIds()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, false"})
+    void storeOfAnEarlierReleaseRevivesNoRegistrationToken(boolean isBackupOlder, boolean isUpgraded) {
+        String deletedToken = lost.api.getRegistrationTokens().createToken(5, Long.MAX_VALUE);
+        String keptToken = lost.api.getRegistrationTokens().createToken(5, Long.MAX_VALUE);
+        MemoryStore older = ApiFixture.removeLog(lost.store);
+        lost.api.getRegistrationTokens().deleteToken(deletedToken);
+        MemoryStore newer = ApiFixture.removeLog(lost.store);
+        if (isUpgraded) {
+            newer = new ApiFixture(lost, newer).store;
+        }
+
+        restoreBackup(isBackupOlder ? older : newer, isBackupOlder ? newer : older);
+        restored.restartServer(Registration.TOKEN, false);
+
+        String path = "/_matrix/client/v1/register/m.login.registration_token/validity?token=";
+        restored.getAnonymousUser().get(path + deletedToken).assertBody("{'valid':false}");
+        restored.getAnonymousUser().get(path + keptToken).assertBody("{'valid':true}");
     }
 
     private void restoreBackup(MemoryStore backup, MemoryStore replaced) {

@@ -33,6 +33,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A user who authors events directly, and reads through the routes. JSON arguments use single quotes. */
 record TestUser(TestServer server, String id) {
+    static final RoomVersion DEFAULT_VERSION = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_2"));
+
     record Reply(int status, boolean compressed, JsonNode body) {
         static Reply fromResponse(Response response) {
             ByteWriter bytes = new ByteWriter().writeBytes(response.body());
@@ -85,7 +87,7 @@ record TestUser(TestServer server, String id) {
 
     /** Creates a public room, and joins it and {@code members}, whose servers then all hold it. */
     RoomId createRoom(TestUser... members) {
-        return createRoom(RoomVersion.WEFT_2, members);
+        return createRoom(DEFAULT_VERSION, members);
     }
 
     RoomId createRoom(RoomVersion version, TestUser... members) {

@@ -16,7 +16,7 @@ abstract class TwoServerRoom {
     RoomId room;
 
     TwoServerRoom() {
-        this(RoomVersion.WEFT_2);
+        this(TestUser.DEFAULT_VERSION);
     }
 
     TwoServerRoom(RoomVersion version) {
