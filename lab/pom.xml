@@ -43,13 +43,23 @@
 
   <profiles>
     <profile>
-      <!-- Repeats simulations whose result can depend on the room version, in the version of earlier releases. -->
-      <id>room-version-12</id>
+      <!-- Repeats simulations whose result can depend on the room version, in the versions of earlier releases. -->
+      <id>earlier-room-versions</id>
       <activation>
         <property>
           <name>!test</name>
         </property>
       </activation>
+      <properties>
+        <room.version.tests>
+          BackdateAfterBanTest, DepartedServerTest, JoinTest, MembershipTest, ReadRightsTest, *Removal*Test,
+          WithheldLeaveTest, BundleInviteeTest, DeclineTest, ForkedInviteTest, InviteResolutionTest,
+          InviteTest, HonestSealTest, ContestedErasureTest, ErasureEvidenceTest, Quarantine*Test,
+          ErasureTest, FormerMemberErasureTest, ProofNoticeTest, DiskLossTest, *RecoveryTest,
+          RecoveryPropertyTest, RestoredReopenerTest, UncomparedServerTest,
+          !RecoveryTest#threeThousandRoomsReturnBeforeTheServerAnswers
+        </room.version.tests>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -66,14 +76,20 @@
                   <systemPropertyVariables>
                     <weft.room.version>MATRIX_12</weft.room.version>
                   </systemPropertyVariables>
-                  <test>
-                    BackdateAfterBanTest, DepartedServerTest, JoinTest, MembershipTest, ReadRightsTest, *Removal*Test,
-                    WithheldLeaveTest, BundleInviteeTest, DeclineTest, ForkedInviteTest, InviteResolutionTest,
-                    InviteTest, HonestSealTest, ContestedErasureTest, ErasureEvidenceTest, Quarantine*Test,
-                    ErasureTest, FormerMemberErasureTest, ProofNoticeTest, DiskLossTest, *RecoveryTest,
-                    RecoveryPropertyTest, RestoredReopenerTest, UncomparedServerTest,
-                    !RecoveryTest#threeThousandRoomsReturnBeforeTheServerAnswers
-                  </test>
+                  <test>${room.version.tests}</test>
+                </configuration>
+              </execution>
+              <execution>
+                <id>room-version-weft-1</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <reportNameSuffix>room-version-weft-1</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <weft.room.version>WEFT_1</weft.room.version>
+                  </systemPropertyVariables>
+                  <test>${room.version.tests}</test>
                 </configuration>
               </execution>
             </executions>

@@ -76,4 +76,42 @@
       </resource>
     </resources>
   </build>
+
+  <profiles>
+    <profile>
+      <!-- Repeats timeline tests whose result can depend on the room version, in the previous version. -->
+      <id>earlier-room-versions</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>room-version-weft-1</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <reportNameSuffix>room-version-weft-1</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <weft.room.version>WEFT_1</weft.room.version>
+                  </systemPropertyVariables>
+                  <test>
+                    ModerationTest, LiftedSealSyncTest, ReadAccessTest, DepartedReaderTest, EndedMembershipTest,
+                    Rejoin*Test, ResumedClient*Test, SyncTest, Sync*PropertyTest, PartialViewTest, UnreadCountTest,
+                    ArbitraryContentTest, RestoreTest
+                  </test>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

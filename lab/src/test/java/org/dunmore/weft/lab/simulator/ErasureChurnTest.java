@@ -35,7 +35,13 @@ class ErasureChurnTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void noServerHoldsAnErasedText(long seed) {
-        new ChurnRun(seed).runSeed();
+        new ChurnRun(seed, RoomVersion.WEFT_2).runSeed();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void noServerHoldsAnErasedTextInEarlierRoomVersions(long seed) {
+        new ChurnRun(seed, seed % 3 == 0 ? RoomVersion.MATRIX_12 : RoomVersion.WEFT_1).runSeed();
     }
 
     private static final class ChurnRun {
@@ -47,10 +53,9 @@ class ErasureChurnTest {
         private final List<CompletableFuture<?>> requests = new ArrayList<>();
         private final List<String> trace = new ArrayList<>();
 
-        ChurnRun(long seed) {
+        ChurnRun(long seed, RoomVersion version) {
             random = new SplittableRandom(seed);
-            simulation = new Simulation(seed, SERVER_COUNT)
-                    .setRoomVersion(seed % 3 == 0 ? RoomVersion.MATRIX_12 : RoomVersion.WEFT_1);
+            simulation = new Simulation(seed, SERVER_COUNT).setRoomVersion(version);
             simulation.setTraceOutput(trace::add);
             fixture = Fixture.createFixture(simulation, 3);
             roomId = fixture.roomId();

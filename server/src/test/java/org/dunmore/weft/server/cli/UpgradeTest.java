@@ -36,7 +36,8 @@ class UpgradeTest {
         "format-6, 2, true, true",
         "format-6, 2, false, true"
     })
-    void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean hasData, boolean fromBackup) throws Exception {
+    void dataOfAnEarlierReleaseOpensWhole(String archiveName, int roomCount, boolean hasData, boolean fromBackup)
+            throws Exception {
         extractFixture(archiveName);
         JsonNode expected = Json.MAPPER.readTree(directory.resolve("expected.json"));
         String roomId = expected.path("room_id").asString();
