@@ -58,7 +58,7 @@ The old and new code gave equal verdicts, states and canceled sets on 1,000 seed
 
 ## What remains
 
-- A heal is quadratic in its state events.
+- A heal is quadratic in its state events. With all changes, `moderated-gap` took 45 s in version 12 at a load of 37, which is no gain over the 40 s before at a load of 10.
 - `moderated-gap` peaks at up to 313 MiB, against 286 before.
 - With 20 messages and 10 state changes a second during `moderated-gap`, the confirm p99 in the heal was 0.5 s, and a second convergence after the load took 17 s. Slices of 10 ms instead of 4 gave a p99 of 0.9 and 1.4 s. Full collections of up to 290 ms are the longest pauses that we identified.
 - A state event still waits for the whole of a costly pack that has started over once (`CostlyPackTest`). Keeping the pack's progress would need its uncommitted events, keys and frontiers renumbered.
