@@ -26,6 +26,8 @@ class LevelsTest(ClientPairTestCase):
         self.assertEqual((await self.read_with_nio())["users"], expected)
 
     async def test_concurrent_stale_and_canceled_edits(self):
+        # The response shows that the client has registered, which it cannot do once a room names its user ID.
+        self.assertEqual(await self.js_sdk.send_request("list_notices"), [])
         owners = [User(server["client_url"], "owner") for server in self.servers]
         sdk_id, nio_id = f"@sdk:{self.servers[0]['name']}", self.nio.client.user_id
         levels = {user_id: 100 for user_id in [sdk_id, nio_id, *(owner.user_id for owner in owners)]}

@@ -51,7 +51,7 @@ final class UpgradeLinks {
         return event == null ? null : parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
     }
 
-    /** Returns the current tombstone, and the others whose senders have the right to upgrade. It is empty if the room is not replaced. */
+    /** Omits a tombstone of a room that was already replaced. Returns the current tombstone, and the others whose senders have the right to upgrade. It is empty if the room is not replaced. */
     List<Tombstone> listTombstones(Room room) {
         if (findSuccessorId(room) == null) {
             return List.of();
@@ -61,7 +61,9 @@ final class UpgradeLinks {
         List<Tombstone> tombstones = new ArrayList<>();
         for (StateEvent event : events.subList(Math.max(0, events.size() - MAX_LINK_COUNT), events.size())) {
             RoomId successorId = parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
-            if (successorId != null && (event.equals(current) || mayUpgrade(room, event.getSender()))) {
+            StateEvent replaced = event.getReplacedEvent();
+boolean followsUpgrade = replaced != null && parseRoomId(readContent(room, replaced).path(REPLACEMENT_ROOM)) != null;
+if (successorId != null && !followsUpgrade && (event.equals(current) || mayUpgrade(room, event.getSender()))) {
                 tombstones.add(new Tombstone(event, successorId));
             }
         }
