@@ -95,6 +95,18 @@ class ClientLevelsTest {
     }
 
     @Test
+    void secondEditOfOneDocumentDoesNotRepeatTheFirst() {
+        ObjectNode document = editLevel(readLevels(bo), X, 50);
+        writeLevels(bo, document).assertOk();
+        federation.exchangeEvents();
+        setLevel(amal, X, 0);
+        setLevel(amal, Y, 50);
+        federation.exchangeEvents();
+        writeLevels(bo, editLevel(document, Y, 50)).assertOk();
+        assertLevels(bo, Map.of(X, 0, Y, 50));
+    }
+
+    @Test
     void documentWithoutARevisionReplacesTheOneThatItsDeviceWrote() {
         amal.put(levelsPath, "{'users':{'@x:c.test':50}}").assertOk();
         amal.put(levelsPath, "{'users':{'@y:c.test':25}}").assertOk();

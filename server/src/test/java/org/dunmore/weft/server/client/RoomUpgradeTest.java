@@ -258,26 +258,35 @@ class RoomUpgradeTest {
     }
 
     @Test
-void administratorWhoIsBannedInTheReplacementCannotReplaceIt() {
-String sharedId = federation.createRoom(amal, "{'power_level_content_override':{'users':{'@bo:b.test':100},'events':{'m.room.tombstone':100}}}", ali, bo);
-federation.splitOff(east);
-String newId = upgradeRoom(amal, sharedId);
-amal.changeMembership(newId, "ban", bo.id).assertOk();
-String rivalId;
-do {
-east.nowMillis++;
-rivalId = bo.createRoom("{'preset':'public_chat','creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(sharedId));
-} while (RoomId.parse(rivalId).createEventId().compareTo(RoomId.parse(newId).createEventId()) > 0);
-putState(bo, sharedId, "m.room.tombstone", "{'replacement_room':'%s'}".formatted(rivalId));
-federation.healSplit();
-federation.runBackgroundWork();
-federation.runBackgroundWork();
+    void administratorWhoIsBannedInTheReplacementCannotReplaceIt() {
+        String sharedId = federation.createRoom(
+                amal,
+                "{'power_level_content_override':{'users':{'@bo:b.test':100},'events':{'m.room.tombstone':100}}}",
+                ali,
+                bo);
+        federation.splitOff(east);
+        String newId = upgradeRoom(amal, sharedId);
+        amal.changeMembership(newId, "ban", bo.id).assertOk();
+        String rivalId;
+        do {
+            east.nowMillis++;
+            rivalId = bo.createRoom(
+                    "{'preset':'public_chat','creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(sharedId));
+        } while (RoomId.parse(rivalId)
+                        .createEventId()
+                        .compareTo(RoomId.parse(newId).createEventId())
+                > 0);
+        putState(bo, sharedId, "m.room.tombstone", "{'replacement_room':'%s'}".formatted(rivalId));
+        federation.healSplit();
+        federation.runBackgroundWork();
+        federation.runBackgroundWork();
 
-amal.get("/rooms/" + newId + "/state/m.room.tombstone").assertError(404, "M_NOT_FOUND");
-federation.awaitAssertions(() -> ali.sendText(newId, "open").assertOk());
-}
+        amal.get("/rooms/" + newId + "/state/m.room.tombstone").assertError(404, "M_NOT_FOUND");
+        federation.awaitAssertions(() -> ali.sendText(newId, "open").assertOk());
+    }
 
-@Test void tombstoneThatNamesAnUnrelatedRoomMovesNobody() {
+    @Test
+    void tombstoneThatNamesAnUnrelatedRoomMovesNobody() {
         String otherId = amal.createRoom("{'preset':'public_chat'}");
         putState(amal, roomId, "m.room.tombstone", "{'replacement_room':'%s'}".formatted(otherId));
         federation.runBackgroundWork();

@@ -57,7 +57,15 @@ public final class LevelEdits {
         // A client that applies a redaction to the event drops this section.
         changes.removeIf(entry ->
                 entry.section().equals(LevelDocument.NOTIFICATIONS) && !content.has(LevelDocument.NOTIFICATIONS));
-        List<LevelDocument.Entry> edits = listBases(room, session, content).stream()
+        ObjectNode lastWrite = lastWrites.find(room.getId().toString(), session.userId(), session.deviceId());
+        if (lastWrite != null
+                && content.has(LevelDocument.REVISION)
+                && lastWrite.path("content").path(LevelDocument.REVISION).equals(content.get(LevelDocument.REVISION))) {
+            // The device has already written the other entries, and has not read the levels since.
+            changes.retainAll(Set.copyOf(
+                    LevelDocument.parseContent(lastWrite.path("content")).listDifferences(document)));
+        }
+        List<LevelDocument.Entry> edits = listBases(room, session, content, lastWrite).stream()
                 .map(base -> base.listEdits(document))
                 .filter(candidate -> candidate.stream().anyMatch(changes::contains))
                 .min(Comparator.comparingInt(List::size))
@@ -75,8 +83,8 @@ public final class LevelEdits {
     }
 
     /** Returns the documents that the client may have edited, newest first. */
-    private List<LevelDocument> listBases(Room room, Session session, ObjectNode content) {
-        ObjectNode lastWrite = lastWrites.find(room.getId().toString(), session.userId(), session.deviceId());
+    private List<LevelDocument> listBases(
+            Room room, Session session, ObjectNode content, @Nullable ObjectNode lastWrite) {
         JsonNode revision = content.path(LevelDocument.REVISION);
         List<LevelDocument> bases = new ArrayList<>();
         LevelDocument namedBase = findRevision(room, revision.stringValue(""));
@@ -88,7 +96,9 @@ public final class LevelEdits {
             }
             return bases;
         }
-        List<Integer> frontiers = deliveredLevels.listFrontiers(session.tokenHash(), room);
+        // An unknown revision is older than any recorded delivery.
+        List<Integer> frontiers =
+                revision.isString() ? List.of() : deliveredLevels.listFrontiers(session.tokenHash(), room);
         if (lastWrite != null && (frontiers.isEmpty() || !includesWrite(room, frontiers.getLast(), lastWrite))) {
             bases.add(LevelDocument.parseContent(lastWrite.path("content")));
         }
@@ -132,7 +142,12 @@ public final class LevelEdits {
         List<StateEvent> events = room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "");
         return Stream.concat(
                         Stream.of(room.getCurrentFrontier()),
-                        events.reversed().stream().limit(MAX_GUESSED_BASES).map(StateEvent::getFrontierAfter))
+                        events.reversed().stream()
+                                .limit(MAX_GUESSED_BASES)
+                                .flatMap(event -> event.getReplacedEvent() == null
+                                        ? Stream.of(event.getFrontierAfter())
+                                        : Stream.of(event.getFrontierAfter(), event.getFrontierBefore())))
+                .distinct()
                 .toList();
     }
 }

@@ -205,19 +205,23 @@ final class RoomMigration {
         }
         RoomId remainingId = successors.getFirst().getId();
         Room lastRoom = links.findLastUpgrade(successor);
-if (!isAdministrator(lastRoom, successors.getFirst().getEvent(0).getSender())) { return CompletableFuture.completedFuture(null); }
-return redirectRoom(lastRoom.getId(), null, remainingId)
+        if (!isAdministrator(lastRoom, successors.getFirst().getEvent(0).getSender())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return redirectRoom(lastRoom.getId(), null, remainingId)
                 .thenCompose(_ -> redirectRoom(room.getId(), successorId, remainingId));
     }
 
     /** A user who is banned or demoted in {@code replacement} can still fork an upgrade of the old room. A former creator has 100. */
-private static boolean isAdministrator(Room replacement, String userId) {
-Membership membership = replacement.getCurrentState().getMembership(userId);
-return (membership == Membership.JOIN || membership == Membership.INVITE)
-&& (UpgradeLinks.mayUpgrade(replacement, userId) || replacement.getCurrentState().getPowerLevels().getUserLevel(userId) >= RoomPlan.ADMINISTRATOR_LEVEL);
-}
+    private static boolean isAdministrator(Room replacement, String userId) {
+        Membership membership = replacement.getCurrentState().getMembership(userId);
+        return (membership == Membership.JOIN || membership == Membership.INVITE)
+                && (UpgradeLinks.mayUpgrade(replacement, userId)
+                        || replacement.getCurrentState().getPowerLevels().getUserLevel(userId)
+                                >= RoomPlan.ADMINISTRATOR_LEVEL);
+    }
 
-private CompletableFuture<Void> redirectRoom(
+    private CompletableFuture<Void> redirectRoom(
             RoomId roomId, @Nullable RoomId expectedSuccessorId, RoomId newSuccessorId) {
         return services.rooms().prepareRoom(roomId).thenAccept(redirected -> {
             if (Objects.equals(links.findSuccessorId(redirected), expectedSuccessorId)) {

@@ -297,7 +297,8 @@ final class StateCopier {
 
     /** Applies each entry that {@code event} changed. If the replacement has changed it too, the more restrictive level stays. */
     private @Nullable ObjectNode createLevelsContent(StateEvent event) {
-        if (source.getCurrentState().getMembership(event.getSender()) == Membership.BAN || source.getCurrentState().isCanceled(event)) {
+        if (source.getCurrentState().getMembership(event.getSender()) == Membership.BAN
+                || source.getCurrentState().isCanceled(event)) {
             return null;
         }
         LevelDocument before = LevelDocument.readLevels(source, event.getFrontierBefore());

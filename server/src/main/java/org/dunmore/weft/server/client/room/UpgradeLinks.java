@@ -62,8 +62,11 @@ final class UpgradeLinks {
         for (StateEvent event : events.subList(Math.max(0, events.size() - MAX_LINK_COUNT), events.size())) {
             RoomId successorId = parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
             StateEvent replaced = event.getReplacedEvent();
-boolean followsUpgrade = replaced != null && parseRoomId(readContent(room, replaced).path(REPLACEMENT_ROOM)) != null;
-if (successorId != null && !followsUpgrade && (event.equals(current) || mayUpgrade(room, event.getSender()))) {
+            boolean followsUpgrade =
+                    replaced != null && parseRoomId(readContent(room, replaced).path(REPLACEMENT_ROOM)) != null;
+            if (successorId != null
+                    && !followsUpgrade
+                    && (event.equals(current) || mayUpgrade(room, event.getSender()))) {
                 tombstones.add(new Tombstone(event, successorId));
             }
         }
