@@ -3,7 +3,7 @@ import { rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { waitUntil } from "./fixture.js";
-import { findMessage, pages, sendText } from "./pages.js";
+import { findMessage, pages, selectRoom, sendText } from "./pages.js";
 
 test("after a restore, an open page counts holders again and names the room that was lost", async () => {
   const { cluster } = pages;
@@ -11,6 +11,7 @@ test("after a restore, an open page counts holders again and names the room that
   const roomId = await user.createRoom("Ward", remote);
   // With more than 1,000 events, a replay from the start of the room is a window.
   await user.sendNumbered(roomId, "old", 1100);
+  const page = await pages.logInUser(user);
   const backupPath = join(cluster.directory, "backup");
   cluster.runOperatorCommand(0, "backup", backupPath);
   cluster.runCommand("kill", "0");
@@ -18,7 +19,8 @@ test("after a restore, an open page counts holders again and names the room that
   await waitUntil("the server answers", () => user.callApi("GET", "/joined_rooms").catch(() => false));
   await user.createRoom("Lost");
   await user.sendNumbered(roomId, "later", 20);
-  const page = await pages.openRoom(user, "Ward");
+  await page.reload();
+  await selectRoom(page, "Ward");
   await sendText(page, "before the split");
   await findMessage(page, "before the split").getByText("held by all 2 servers").waitFor();
 

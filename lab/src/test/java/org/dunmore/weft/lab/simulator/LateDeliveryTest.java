@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
@@ -46,7 +47,8 @@ class LateDeliveryTest {
         simulation.getNetwork().addLink(west, east, 1_000_000, 900, 0);
         west.forEach(server -> server.setSite("west"));
         east.forEach(server -> server.setSite("east"));
-        // The time of its creation determines a room's ID, and so the ranking.
+        // Its version and the time of its creation determine a room's ID, and so the ranking.
+        simulation.setRoomVersion(RoomVersion.WEFT_1);
         simulation.runFor(roomIndex);
         Fixture fixture = Fixture.createFixture(simulation, 2 * sideSize);
         simulation.runFor(idleMillis);

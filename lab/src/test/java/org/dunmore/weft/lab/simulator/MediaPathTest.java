@@ -207,8 +207,9 @@ class MediaPathTest {
 
     @Test
     @ExpectedToFail("only the first 4 hops of a search delay their queries to metered peers")
-    void pathAvoidsAMeteredServerAtTheFifthHop() {
-        assertPathAvoidsMeteredBranch(2, 4);
+    void pathAvoidsAMeteredServerFromTheFifthHop() {
+        // Either branch can win the race, so a single distance can pass by chance.
+        IntStream.rangeClosed(4, 8).forEach(branchHopCount -> assertPathAvoidsMeteredBranch(2, branchHopCount));
     }
 
     /**
