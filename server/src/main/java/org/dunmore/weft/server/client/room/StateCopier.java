@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -309,6 +310,14 @@ final class StateCopier {
         long senderLevel = levels.getUserLevel(event.getSender());
         // Like a ban, a user's level is copied also after the tombstone, which its sender may not have seen yet.
         boolean includesThresholds = concernsReplacement(event);
+        Set<LevelDocument.Entry> overriddenEntries = source.getCurrentState().listLevelEntries().stream()
+                .filter(entry ->
+                        !source.getStateGraph().includesEvent(entry.winner().getFrontierAfter(), event))
+                .map(entry -> new LevelDocument.Entry(entry.section(), entry.name()))
+                .filter(
+                        Set.copyOf(after.listDifferences(LevelDocument.readLevels(source, source.getCurrentFrontier())))
+                                ::contains)
+                .collect(Collectors.toSet());
         for (LevelDocument.Entry entry : before.listDifferences(after)) {
             boolean isUser = entry.section().equals(LevelDocument.USERS);
             if (!isUser && !includesThresholds) {
@@ -325,7 +334,10 @@ final class StateCopier {
             boolean isPermitted = Math.max(oldLevel, newLevel) <= senderLevel
                     && oldLevel != PowerLevels.INFINITE
                     && (!isUser || oldLevel < senderLevel || entry.name().equals(event.getSender()));
-            if (isPermitted && (isRestriction || Objects.equals(current.findLevel(entry), before.findLevel(entry)))) {
+            if (isPermitted
+                    && (isRestriction
+                            || (Objects.equals(current.findLevel(entry), before.findLevel(entry))
+                                    && !overriddenEntries.contains(entry)))) {
                 after.copyEntry(entry, content);
             }
         }
