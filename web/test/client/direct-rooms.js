@@ -193,3 +193,14 @@ test("two users who start a chat with each other in a split continue in one room
   assert.equal(await stayingPage.locator("#draft").count(), 0);
   await waitUntil("one chat is listed", async () => (await movingPage.locator("#room-list li").count()) === 1);
 });
+
+test("neither a group's invite nor a chat that the partner has not joined is merged into a direct chat", async () => {
+  const [user, partner, third] = await pages.registerUsers(0, 0, 0);
+  await createDirectRoom(user, partner);
+  const groupId = await createDirectRoom(partner, user, third);
+  const crossedId = await createDirectRoom(partner, user);
+  const page = await pages.logInUser(user);
+  await partner.waitForMembership(crossedId, user, "join");
+  await waitUntil("both chats are listed", async () => (await page.locator("#room-list .room").count()) === 2);
+  assert.equal(await partner.readMembership(groupId, user), "invite");
+});

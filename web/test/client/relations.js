@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { saveScreenshot } from "../fixture.js";
+import { clickButton, saveScreenshot } from "../fixture.js";
 import { findMessage, pages, waitUntilOnScreen } from "../pages.js";
 
 const findRow = (page, event) => page.locator(`#timeline [data-event-id="${event.event_id}"]`);
@@ -34,6 +34,11 @@ test("an edit replaces the text everywhere, unless another user sent it or it is
   await writer.callApi("PUT", `/rooms/${roomId}/redact/${order.event_id}/b`, {});
   await findRow(page, order).getByText("Message removed").waitFor();
   assert.equal(await findMessage(page, "crates").count(), 0);
+  await clickButton(page, "All rooms");
+  await page.getByText("Search messages and people").click();
+  await page.getByLabel("Words or a name").fill("crates");
+  await clickButton(page, "Search");
+  await page.getByText("No message or person was found").waitFor();
 });
 
 test("a reply and a reaction quote a message outside the window, and a poll and a location are shown", async () => {

@@ -1,5 +1,6 @@
 /** @import { Joins } from "./joins.js" */
 /** @import { Room } from "./room.js" */
+import { ownUserId } from "./storage.js";
 import { getSuccessorId } from "./upgrades.js";
 
 /**
@@ -27,16 +28,19 @@ export class DirectChats {
    */
   listRooms(room) {
     const partnerId = findPartner(room);
-    if (!partnerId) return [room];
-    return this.#listRoomsWith(partnerId).sort((a, b) => b.joinedCount - a.joinedCount || (a.id < b.id ? -1 : 1));
+    // A room that the partner has not joined stays apart, because its messages have not reached them.
+    if (!partnerId || room.joinedCount < 2) return [room];
+    const rooms = this.#listRoomsWith(partnerId).filter(({ joinedCount }) => joinedCount === 2);
+    return new Set(rooms.map(findCreator)).size === 2 ? rooms.sort((a, b) => (a.id < b.id ? -1 : 1)) : [room];
   }
 
-  /** Accepts each direct invite from a user with whom this user already has a chat. */
+  /** Accepts each invite to a chat of two from a user with whom this user has started one. */
   acceptCrossedInvites() {
     for (const room of this.#rooms.values()) {
       const inviterId = findDirectInviter(room);
       if (!inviterId || room.getExplicitName() || this.#acceptedInvites.has(room)) continue;
-      if (this.#listRoomsWith(inviterId).length === 0) continue;
+      if (!wasCreatedForTwo(room, inviterId)) continue;
+      if (!this.#listRoomsWith(inviterId).some((other) => findCreator(other) === ownUserId)) continue;
       this.#acceptedInvites.add(room);
       void this.#joins.acceptInvite(room);
     }
@@ -58,8 +62,26 @@ export function findDirectInviter(room) {
  * Returns the other user of an unnamed, private room of two that no upgrade has replaced.
  * @param {Room} room
  */
-export function findPartner(room) {
+function findPartner(room) {
   if (getSuccessorId(room)) return undefined;
   const hasTwoUsers = room.section === "join" && room.joinedCount + room.invitedCount === 2;
-  return hasTwoUsers && !room.getExplicitName() && room.state.isPrivate() ? room.heroIds[0] : undefined;
+  const [userId] = room.heroIds;
+  return hasTwoUsers && !room.getExplicitName() && room.state.isPrivate() && wasCreatedForTwo(room, userId)
+    ? userId
+    : undefined;
+}
+
+/** @param {Room} room */
+function findCreator(room) {
+  return room.state.getEvent("m.room.create")?.sender;
+}
+
+/**
+ * The preset of a direct chat makes each initial invitee a creator.
+ * @param {Room} room
+ * @param {string} partnerId
+ */
+function wasCreatedForTwo(room, partnerId) {
+  const creatorIds = [findCreator(room), room.state.getContent("m.room.create").additional_creators].flat();
+  return creatorIds.length === 2 && creatorIds.includes(ownUserId) && creatorIds.includes(partnerId);
 }

@@ -1,8 +1,8 @@
 /** @import { MatrixEvent } from "./events.js" */
-import { callApi, encodePath } from "./api.js";
+import { callApi, encodePath, fetchOptional } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { isMessage } from "./events.js";
-import { applyChanges } from "./relations.js";
+import { applyChanges, findLatestEdit, isEdit, isValidEdit } from "./relations.js";
 
 const PAGE_LENGTH = 20;
 const CONTEXT_EVENT_COUNT = 6;
@@ -42,7 +42,10 @@ export class Search {
       search_categories: { room_events: criteria },
     });
     const page = response.search_categories.room_events;
-    for (const { result } of page.results) {
+    const currentResults = [];
+    for (const { result } of page.results)
+      if (!(await isObsoleteEdit(result.room_id, result))) currentResults.push(result);
+    for (const result of currentResults) {
       this.results.push({ roomId: result.room_id, eventId: result.event_id, events: [result] });
     }
     this.nextToken = page.next_batch ?? "";
@@ -67,4 +70,18 @@ export class Search {
       if (result.roomId === roomId) result.events = applyChanges(result.events, newEvents);
     }
   }
+}
+
+/**
+ * Returns whether `event` is an edit that a later one has replaced, or whose message was removed.
+ * @param {string} roomId
+ * @param {MatrixEvent} event
+ */
+async function isObsoleteEdit(roomId, event) {
+  const originalId = event.content["m.relates_to"]?.event_id;
+  if (!isEdit(event) || typeof originalId !== "string" || !/^\$[\w-]{43}$/.test(originalId)) return false;
+  const original = await fetchOptional(encodePath`/rooms/${roomId}/event/${originalId}`);
+  return (
+    original !== undefined && isValidEdit(event, original) && findLatestEdit(original)?.event_id !== event.event_id
+  );
 }

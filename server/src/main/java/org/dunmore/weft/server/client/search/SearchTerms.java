@@ -23,7 +23,7 @@ public final class SearchTerms {
 
     /** Punctuation that belongs to a sentence: any at a word's ends but a sigil or a unit, and a comma outside a number. */
     private static final Pattern SENTENCE_PUNCTUATION =
-            Pattern.compile("(?U)^[\\p{P}&&[^@#]]+|[\\p{P}&&[^%#]]+$|[;!?()]|(?<!\\d),|,(?!\\d)");
+            Pattern.compile("(?U)^[\\p{P}&&[^@#]]+|[\\p{P}&&[^%#]]+$|[;!?()<>`—]|(?<=\\p{L})/(?=\\p{L})|(?<!\\d),|,(?!\\d)");
 
     private final List<String> words;
     private final List<String> foldedWords;
