@@ -22,8 +22,8 @@ public final class SearchTerms {
             "(?U)[\\s\"“”«»[\\p{P}&&[\\p{InArabic}\\p{InEthiopic}\\u3000-\\u303F\\uFF00-\\uFFEF]]]+";
 
     /** Punctuation that belongs to a sentence: any at a word's ends but a sigil or a unit, and a comma outside a number. */
-    private static final Pattern SENTENCE_PUNCTUATION =
-            Pattern.compile("(?U)^[\\p{P}&&[^@#]]+|[\\p{P}&&[^%#]]+$|[;!?()<>`—]|(?<=\\p{L})/(?=\\p{L})|(?<!\\d),|,(?!\\d)");
+    private static final Pattern SENTENCE_PUNCTUATION = Pattern.compile(
+            "(?U)^[\\p{P}&&[^@#]]+|[\\p{P}&&[^%#]]+$|[;!?()<>`—]|(?<=\\p{L})/(?=\\p{L})|(?<!\\d),|,(?!\\d)");
 
     private final List<String> words;
     private final List<String> foldedWords;

@@ -1,0 +1,39 @@
+# Open faults of the disk repair, the server log and room upgrades
+
+These designs were tested independently, as real processes. Each fault here repeated, passed without its trigger, and is not fixed. None has a test in the project yet. [registers.md](registers.md) has the faults of the new room version.
+
+## Damage without a mirror
+
+| Steps | Result |
+|---|---|
+| On 1b6777a5, change passwords, log out and deactivate. Invert one bit of the newest table. Upgrade | The salvage takes the older rows from an older table, so the revoked credentials work |
+| On 1b6777a5, redact a message. Invert one bit of older history. Upgrade in a split | Every send gets 503 until the heal. The alternative that was considered serves the redacted text |
+
+The first needs a rule that a row is unusable if a newer, damaged block could have held its key. The second needs sends that do not depend on reads.
+
+## The server log
+
+Take a backup on 1b6777a5, upgrade, restore that backup with the old release, revoke credentials there, and upgrade again. The replica's rows from the first upgrade compete with rows that have no version.
+
+## Room upgrades
+
+| Steps | Result |
+|---|---|
+| Three sides: A upgrades; B's moderator bans, promotes and sets the topic; C bans that moderator. A and B heal first | The new room keeps all three changes, which the old room cancels |
+| An administrator upgrades while the creator concurrently bans them | The tombstone is canceled, but the alias and the directory entry stay on the new room |
+| A late demotion needs no copy. The user is promoted in the new room. The sender's server is restored from before | The old demotion is copied |
+| One side demotes from 50 to 20 and upgrades; the other sets 10, then 75 | The old room has 20, the new one 10 |
+| One side opens a private room, a guest joins, and it closes again; the other upgrades | The guest is neither moved nor told |
+| A server of 1b6777a5 edits the levels of a version 12 room concurrently with its upgrade | The old room stays writable |
+
+Most of these have one cause: a copy is a new, irreversible event, while its original can still be canceled. That is the fault of the repairs which the new version removed. Once, and not in about 300 further upgrades, a member stayed invited to the new room for 30 s.
+
+## Checks that are weaker than at 1b6777a5
+
+- Three erasure tests now keep a top-level server reachable, because a departed origin signs only on its request.
+- Three tests of a join that waits for a withdrawal have no successor, although inviters on 1b6777a5 still withdraw by a kick.
+- `BranchMemoryTest` keeps its limit, but has another baseline and a small cache.
+- Where both stores precede the server log, the tests accept a locked account in place of the later password.
+- The checker knows no signed declines, and misses a requested removal of a level that the server drops.
+- `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACut` keeps its room of `org.dunmore.weft.1`. With the ranking of the new version's room ID it takes up to 4,020 ms against 2,900, probably the known fault of `sideDeliversWithinTwoSecondsOfACutInEveryRoom`.
+- A restore over intact data no longer loses events, so a fault test must delete the data first.
