@@ -65,6 +65,9 @@ class ClusterTest {
             cluster.wipeDisks(SERVER);
             assertThat(cluster.describeCrashes()).isEmpty();
             cluster.startServers(SERVER);
+            // Until an empty server has a user, a replica may still return the login.
+            assertThatThrownBy(client.getEvent(roomId, earlyId)::join).hasMessageContaining("WEFT_CATCHING_UP");
+            var _ = MatrixClient.registerUser(endpoint, "sender", null).join();
             assertThatThrownBy(client.getEvent(roomId, earlyId)::join).hasMessageContaining("M_UNKNOWN_TOKEN");
         }
     }
