@@ -166,6 +166,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         node.setWorkerCount(() -> pollInterval.isStarved() ? 0 : WorkerPool.THREAD_COUNT);
         if (database.wasCopied()) {
             node.getRecovery().suspectLoss();
+            node.getReplicatedStore().clearLatestImport();
         }
         FederationTls tls = new FederationTls(setup.identity(), setup.trustRoot());
         ProtocolDriver newDriver = new ProtocolDriver(

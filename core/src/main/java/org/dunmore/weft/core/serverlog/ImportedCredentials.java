@@ -28,7 +28,8 @@ record ImportedCredentials(ReplicatedStore store) {
                 && source.listKeys(Table.ACCOUNTS.createKey()).isEmpty();
         return empty || hashes.size() >= LogRecord.MAX_ROW_BYTES
                 ? null
-                : new LogRecord(Table.IMPORTED_CREDENTIALS.createKey(), RowVersion.RESTORED, hashes.toByteArray());
+                : LogRecord.createImport(
+                        Table.IMPORTED_CREDENTIALS.createKey(), RowVersion.RESTORED.importRank(), hashes.toByteArray());
     }
 
     void addListeners() {
@@ -47,7 +48,7 @@ record ImportedCredentials(ReplicatedStore store) {
                 && version.isAfter(RowVersion.SALVAGED)
                 && !version.isAfter(manifest.version())
                 && !containsHash(requireNonNull(store.get(manifest.key())), hashKey(key))) {
-            store.mergeRecord(new LogRecord(key, version.incrementImportRank(), null));
+            store.replaceRecord(LogRecord.createImport(key, version.importRank() + 1, null));
         }
     }
 

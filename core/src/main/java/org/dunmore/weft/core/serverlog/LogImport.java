@@ -2,15 +2,18 @@ package org.dunmore.weft.core.serverlog;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the index agree with the tables at a start: after an upgrade, a change of the server's key, or a rebuilt store. */
+/**
+ * Makes the index agree with the tables at a start: after an upgrade, a change of the server's key, or a rebuilt store. It
+ * commits in batches and stores the log's ID last, so the next start repeats an interrupted import.
+ */
 final class LogImport {
     private LogImport() {}
 
@@ -20,33 +23,27 @@ final class LogImport {
         return value == null ? null : ByteReader.getLong(value, 0);
     }
 
-    /** Returns the index, in which rows that had no valid entry have {@code importVersion}. */
+    /** Returns the index, in which rows that had no valid entry have the rank of {@code importVersion}. */
     static LogIndex openIndex(KeyValueStore store, LogCipher cipher, RowVersion importVersion) {
         // The rebuild of a damaged store drops the totals and the markers, which are derived.
-        boolean intact =
-                Objects.equals(findLogId(store), cipher.getLogId()) && store.get(Table.LOG_TOTALS.createKey()) != null;
-        LogIndex index = intact ? new LogIndex(store, cipher) : rebuildIndex(store, cipher);
+        byte[] unfinishedKey = Table.LOG_TOTALS.createKey(0);
+        boolean intact = Objects.equals(findLogId(store), cipher.getLogId())
+                && store.get(Table.LOG_TOTALS.createKey()) != null
+                && store.get(unfinishedKey) == null;
+        if (!intact) {
+            store.put(unfinishedKey, new byte[0]);
+            store.listKeys(Table.LOG_IMPORTED_TABLES.createKey()).forEach(store::delete);
+        }
+        LogIndex index = intact ? new LogIndex(store, cipher) : LogIndex.rebuildIndex(store, cipher);
         if (findLogId(store) == null && index.getRecordCount() == 0) {
             LogRecord manifest = ImportedCredentials.createManifest(store);
             if (manifest != null) {
                 store.put(manifest.key(), requireNonNull(manifest.value()));
             }
         }
-        for (Table table : ReplicatedStore.TABLES) {
-            byte[] markerKey = Table.LOG_IMPORTED_TABLES
-                    .startKey()
-                    .writeBytes(table.createKey())
-                    .toByteArray();
-            if (store.get(markerKey) == null) {
-                for (byte[] key : store.listKeys(table.createKey())) {
-                    if (index.findEntry(key) == null) {
-                        index.putEntry(new LogRecord(key, importVersion, store.get(key)), false);
-                    }
-                }
-                store.put(markerKey, new byte[0]);
-            }
-        }
+        ReplicatedStore.TABLES.forEach(table -> importTable(store, index, table, importVersion));
         if (!intact) {
+            store.delete(unfinishedKey);
             store.put(
                     Table.LOG_ID.createKey(),
                     new ByteWriter().writeLong(cipher.getLogId()).toByteArray());
@@ -54,42 +51,23 @@ final class LogImport {
         return index;
     }
 
-    /**
-     * Returns the record of {@code entry}, or null if damage has left another value in its table.
-     *
-     * @param cipher null if the index belongs to another key, so that only the row's existence can be checked
-     */
-    static @Nullable LogRecord findIntactRecord(KeyValueStore store, LogIndex.Entry entry, @Nullable LogCipher cipher) {
-        LogRecord record = new LogRecord(entry.key(), entry.version(), store.get(entry.key()));
-        boolean intact = cipher == null
-                ? entry.isDeletion() == (record.value() == null)
-                : entry.digest() == cipher.computeDigest(record.encodeRecord());
-        return intact ? record : null;
+    private static void importTable(KeyValueStore store, LogIndex index, Table table, RowVersion importVersion) {
+        byte[] markerKey = Table.LOG_IMPORTED_TABLES
+                .startKey()
+                .writeBytes(table.createKey())
+                .toByteArray();
+        if (store.get(markerKey) == null) {
+            updateRows(store, table.createKey(), key -> {
+                if (index.findEntry(key) == null) {
+                    index.putEntry(LogRecord.createImport(key, importVersion.importRank(), store.get(key)), false);
+                }
+            });
+            store.put(markerKey, new byte[0]);
+        }
     }
 
-    /** Returns {@code cipher} if the index in {@code store} belongs to it, and otherwise null. */
-    static @Nullable LogCipher findIndexCipher(KeyValueStore store, LogCipher cipher) {
-        return Objects.equals(findLogId(store), cipher.getLogId()) ? cipher : null;
-    }
-
-    private static LogIndex rebuildIndex(KeyValueStore store, LogCipher cipher) {
-        List<LogIndex.Entry> entries = LogIndex.listEntries(store);
-        for (Table table : List.of(
-                Table.LOG_INDEX,
-                Table.LOG_UNCOPIED,
-                Table.LOG_DELETIONS,
-                Table.LOG_TOTALS,
-                Table.LOG_IMPORTED_TABLES)) {
-            store.listKeys(table.createKey()).forEach(store::delete);
-        }
-        LogCipher indexCipher = findIndexCipher(store, cipher);
-        LogIndex index = new LogIndex(store, cipher);
-        for (LogIndex.Entry entry : entries) {
-            LogRecord record = findIntactRecord(store, entry, indexCipher);
-            if (record != null) {
-                index.putEntry(record, entry.authored());
-            }
-        }
-        return index;
+    /** Applies {@code update} to each key that starts with {@code prefix}. The store may commit after each. */
+    static void updateRows(KeyValueStore store, byte[] prefix, Consumer<byte[]> update) {
+        store.streamKeys(prefix).forEach(update.andThen(_ -> store.commitWritesIfLarge()));
     }
 }

@@ -25,27 +25,26 @@ public final class LogInbox {
      */
     public static void copyRecords(
             KeyValueStore source, SigningKey serverKey, Consumer<Consumer<KeyValueStore>> batchWriter) {
-        LogCipher cipher = LogImport.findIndexCipher(source, LogCipher.fromServerKey(serverKey));
+        LogCipher cipher = LogCipher.fromServerKey(serverKey);
         Stream<LogRecord> records = LogImport.findLogId(source) == null
                 ? streamUnversionedRecords(source)
-                : LogIndex.listEntries(source).stream()
-                        .flatMap(entry -> Stream.ofNullable(LogImport.findIntactRecord(source, entry, cipher)));
-        Stream.concat(
-                        records,
-                        source.listKeys(Table.LOG_INBOX.createKey()).stream().map(key -> readRecord(source, key)))
+                : source.streamKeys(Table.LOG_INDEX.createKey())
+                        .flatMap(key -> Stream.ofNullable(LogIndex.findIntactRecord(source, key, cipher)));
+        Stream.concat(records, source.streamKeys(Table.LOG_INBOX.createKey()).map(key -> readRecord(source, key)))
                 .gather(Gatherers.windowFixed(BATCH_RECORD_COUNT))
                 .forEach(batch -> batchWriter.accept(target -> batch.forEach(record -> addRecord(target, record))));
     }
 
-    /** Merges all rows and one batch of room chunks, and returns whether more remain. */
+    /** Merges all rows and one batch of room chunks, and returns whether more remain. The first call belongs to the start's task. */
     public static boolean mergeRecords(ReplicatedStore store) {
         List<byte[]> chunkKeys =
                 store.listKeys(Table.LOG_INBOX.createKey(1), Table.LOG_INBOX.createKey(2), BATCH_RECORD_COUNT);
-        Stream.concat(store.listKeys(Table.LOG_INBOX.createKey(0)).stream(), chunkKeys.stream())
-                .forEach(key -> {
-                    store.mergeRecord(readRecord(store, key));
-                    store.delete(key);
-                });
+        Consumer<byte[]> merger = key -> {
+            store.mergeRecord(readRecord(store, key));
+            store.delete(key);
+        };
+        LogImport.updateRows(store, Table.LOG_INBOX.createKey(0), merger);
+        chunkKeys.forEach(merger);
         return chunkKeys.size() == BATCH_RECORD_COUNT;
     }
 
@@ -53,8 +52,8 @@ public final class LogInbox {
         return Stream.concat(
                 Stream.ofNullable(ImportedCredentials.createManifest(source)),
                 ReplicatedStore.TABLES.stream()
-                        .flatMap(table -> source.listKeys(table.createKey()).stream())
-                        .map(key -> new LogRecord(key, RowVersion.RESTORED, source.get(key))));
+                        .flatMap(table -> source.streamKeys(table.createKey()))
+                        .map(key -> LogRecord.createImport(key, RowVersion.RESTORED.importRank(), source.get(key))));
     }
 
     private static void addRecord(KeyValueStore target, LogRecord record) {

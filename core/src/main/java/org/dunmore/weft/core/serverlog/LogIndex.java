@@ -2,11 +2,8 @@ package org.dunmore.weft.core.serverlog;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -79,25 +76,68 @@ public final class LogIndex {
         });
     }
 
-    /** Returns the entries in {@code store}, with the deletions last and in their order. */
-    static List<Entry> listEntries(KeyValueStore store) {
-        List<Entry> entries = new ArrayList<>();
-        store.scanPrefix(Table.LOG_INDEX.createKey(), (_, value) -> entries.add(Entry.decodeEntry(value)));
-        entries.sort(Comparator.comparingLong(Entry::deletionNumber));
-        return entries;
+    /** Moves each intact entry to its ID under {@code cipher}, deletes the others, and computes the derived tables. */
+    static LogIndex rebuildIndex(KeyValueStore store, LogCipher cipher) {
+        store.delete(Table.LOG_TOTALS.createKey());
+        LogImport.updateRows(store, Table.LOG_UNCOPIED.createKey(), store::delete);
+        LogImport.updateRows(store, Table.LOG_DELETIONS.createKey(), store::delete);
+        LogIndex index = new LogIndex(store, cipher);
+        // The first pass can visit a moved entry again, so only the second one counts.
+        LogImport.updateRows(store, Table.LOG_INDEX.createKey(), index::moveEntry);
+        LogImport.updateRows(store, Table.LOG_INDEX.createKey(), index::countEntry);
+        return index;
+    }
+
+    /**
+     * Returns the record of the entry at {@code indexKey}, or null if damage has left another value in its table. If the
+     * entry belongs to another key than {@code cipher}, only the row's existence can be checked.
+     */
+    static @Nullable LogRecord findIntactRecord(KeyValueStore store, byte[] indexKey, LogCipher cipher) {
+        Entry entry = readEntry(store, indexKey);
+        LogRecord record = new LogRecord(entry.key, entry.version, store.get(entry.key));
+        boolean intact = readId(indexKey).equals(cipher.computeRecordId(entry.key))
+                ? entry.digest == cipher.computeDigest(record.encodeRecord())
+                : entry.isDeletion() == (record.value() == null);
+        return intact ? record : null;
+    }
+
+    private void moveEntry(byte[] indexKey) {
+        LogRecord record = findIntactRecord(store, indexKey, cipher);
+        if (record == null) {
+            store.delete(indexKey);
+            return;
+        }
+        byte[] targetKey = createKey(Table.LOG_INDEX, cipher.computeRecordId(record.key()));
+        if (!Arrays.equals(indexKey, targetKey)) {
+            Entry entry = readEntry(store, indexKey);
+            store.delete(indexKey);
+            store.put(
+                    targetKey,
+                    createEntry(record, entry.deletionNumber, entry.authored).encodeEntry());
+        }
+    }
+
+    private void countEntry(byte[] indexKey) {
+        Entry entry = readEntry(store, indexKey);
+        if (entry.isDeletion()) {
+            store.put(createDeletionKey(entry.deletionNumber), Arrays.copyOfRange(indexKey, 1, indexKey.length));
+            lastDeletionNumber = Math.max(lastDeletionNumber, entry.deletionNumber);
+        }
+        addToTotals(readId(indexKey), entry);
+        storeTotals();
     }
 
     /** Records in a restored backup that its writes need not follow any concurrent one. */
     public static void clearAuthorship(KeyValueStore store) {
-        for (byte[] key : store.listKeys(Table.LOG_INDEX.createKey())) {
-            Entry entry = Entry.decodeEntry(requireNonNull(store.get(key)));
+        LogImport.updateRows(store, Table.LOG_INDEX.createKey(), key -> {
+            Entry entry = readEntry(store, key);
             if (entry.authored) {
                 store.put(
                         key,
                         new Entry(entry.key, entry.version, entry.digest, entry.byteCount, entry.deletionNumber, false)
                                 .encodeEntry());
             }
-        }
+        });
     }
 
     /** Sets the callback for each record that is added, replaced or removed. */
@@ -143,24 +183,25 @@ public final class LogIndex {
     /** Adds the digests from {@code startId} up to but excluding {@code endId}, until {@code digests} has {@code maxCount}. */
     void collectDigests(RecordId startId, RecordId endId, int maxCount, Map<RecordId, Long> digests) {
         store.scan(createKey(Table.LOG_INDEX, startId), createKey(Table.LOG_INDEX, endId), (key, value) -> {
-            digests.put(RecordId.read(new ByteReader(key, 1, key.length)), Entry.decodeEntry(value).digest);
+            digests.put(readId(key), Entry.decodeEntry(value).digest);
             return digests.size() < maxCount;
         });
     }
 
     void putEntry(LogRecord record, boolean authored) {
         RecordId id = cipher.computeRecordId(record.key());
+        replaceEntry(id, createEntry(record, record.value() == null ? appendDeletion(id) : 0, authored));
+    }
+
+    private Entry createEntry(LogRecord record, long deletionNumber, boolean authored) {
         byte[] encoded = record.encodeRecord();
-        long deletionNumber = record.value() == null ? appendDeletion(id) : 0;
-        replaceEntry(
-                id,
-                new Entry(
-                        record.key(),
-                        record.version(),
-                        cipher.computeDigest(encoded),
-                        encoded.length + RECORD_OVERHEAD_BYTES,
-                        deletionNumber,
-                        authored));
+        return new Entry(
+                record.key(),
+                record.version(),
+                cipher.computeDigest(encoded),
+                encoded.length + RECORD_OVERHEAD_BYTES,
+                deletionNumber,
+                authored);
     }
 
     /** Removes the record of {@code key}, and leaves no record of a deletion. */
@@ -178,12 +219,21 @@ public final class LogIndex {
         if (entry == null) {
             store.delete(createKey(Table.LOG_INDEX, id));
         } else {
-            recordCount++;
-            byteCount += entry.byteCount;
             store.put(createKey(Table.LOG_INDEX, id), entry.encodeEntry());
-            store.put(createKey(Table.LOG_UNCOPIED, id), Arrays.copyOf(entry.key, 1));
-            addUncopiedCount(entry.key, 1);
+            addToTotals(id, entry);
         }
+        storeTotals();
+        changeListener.accept(id);
+    }
+
+    private void addToTotals(RecordId id, Entry entry) {
+        recordCount++;
+        byteCount += entry.byteCount;
+        store.put(createKey(Table.LOG_UNCOPIED, id), Arrays.copyOf(entry.key, 1));
+        addUncopiedCount(entry.key, 1);
+    }
+
+    private void storeTotals() {
         store.put(
                 Table.LOG_TOTALS.createKey(),
                 new ByteWriter()
@@ -191,7 +241,6 @@ public final class LogIndex {
                         .writeVarint(byteCount)
                         .writeVarint(lastDeletionNumber)
                         .toByteArray());
-        changeListener.accept(id);
     }
 
     private long appendDeletion(RecordId id) {
@@ -215,6 +264,14 @@ public final class LogIndex {
         if (table != null && uncopiedCounts.merge(table, difference, Integer::sum) == 0) {
             uncopiedCounts.remove(table);
         }
+    }
+
+    private static Entry readEntry(KeyValueStore store, byte[] indexKey) {
+        return Entry.decodeEntry(requireNonNull(store.get(indexKey)));
+    }
+
+    private static RecordId readId(byte[] indexKey) {
+        return RecordId.read(new ByteReader(indexKey, 1, indexKey.length));
     }
 
     private static byte[] createDeletionKey(long number) {

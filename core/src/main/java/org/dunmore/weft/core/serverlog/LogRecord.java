@@ -1,7 +1,9 @@
 package org.dunmore.weft.core.serverlog;
 
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value) {
     /** The limit on the key and the value of a replicated row together. */
     public static final int MAX_ROW_BYTES = 128 << 10;
+
+    /** Returns the record of a row that no known write has produced. */
+    static LogRecord createImport(byte[] key, int importRank, byte @Nullable [] value) {
+        long digest = value == null || importRank == 0 ? 0 : ByteReader.getLong(Sha256.hash(value), 0);
+        return new LogRecord(key, new RowVersion(List.of(), importRank, digest), value);
+    }
 
     static LogRecord read(ByteReader reader) {
         return new LogRecord(

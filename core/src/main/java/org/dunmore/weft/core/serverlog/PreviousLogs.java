@@ -1,8 +1,10 @@
 package org.dunmore.weft.core.serverlog;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * good afterwards, because its key may have been stolen. A log without a row is locked.
  */
 public record PreviousLogs(ReplicatedStore store) {
+    private static final byte[] HEADER_PREFIX = Table.LOG_ID.createKey(1);
+
     public boolean isLocked(long logId) {
         return store.get(createKey(logId)) == null;
     }
@@ -46,6 +50,28 @@ public record PreviousLogs(ReplicatedStore store) {
                             .toByteArray());
         }
         return secret != null;
+    }
+
+    /** Stores {@code header} on this disk only, so that its log stays known while no replica is reachable. */
+    public void storeHeader(LogHeader header) {
+        ByteWriter value = new ByteWriter().writeSizedBytes(header.wrappedSecret());
+        header.certificate().writeTrusted(value);
+        store.put(
+                new ByteWriter()
+                        .writeBytes(HEADER_PREFIX)
+                        .writeLong(header.getLogId())
+                        .toByteArray(),
+                value.toByteArray());
+    }
+
+    public List<LogHeader> listStoredHeaders() {
+        List<LogHeader> headers = new ArrayList<>();
+        store.scanPrefix(HEADER_PREFIX, (_, value) -> {
+            ByteReader reader = new ByteReader(value);
+            byte[] wrappedSecret = reader.readSizedBytes(value.length, "wrapped secret length");
+            return headers.add(new LogHeader(ServerCertificate.readTrusted(reader), wrappedSecret));
+        });
+        return headers;
     }
 
     public void lockLog(long logId) {

@@ -35,6 +35,18 @@ public final class ReplicatedStore implements KeyValueStore {
     private static final Set<Table> DECISION_TABLES =
             EnumSet.of(Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS);
 
+    /** The tables in which an earlier release deleted rows at a user's or an operator's request. */
+    private static final Set<Table> DELETABLE_TABLES = EnumSet.of(
+            Table.DEVICES,
+            Table.ACCESS_TOKENS,
+            Table.REGISTRATION_TOKENS,
+            Table.ALIASES,
+            Table.ROOM_ALIASES,
+            Table.PUBLISHED_ROOMS);
+
+    /** Exists if this disk has imported an intact store, and lost nothing since. Any other import then preceded its own. */
+    private static final byte[] LATEST_IMPORT_KEY = Table.LOG_ID.createKey(0);
+
     private static final @Nullable Table[] TABLES_BY_PREFIX = new Table[256];
 
     static {
@@ -68,7 +80,17 @@ public final class ReplicatedStore implements KeyValueStore {
             new PreviousLogs(this).closeLog(storedLogId);
             replacedLogId = storedLogId;
         }
+        if (lossKnown) {
+            clearLatestImport();
+        } else if (storedLogId == null && index.getRecordCount() > 0) {
+            store.put(LATEST_IMPORT_KEY, new byte[0]);
+        }
         new ImportedCredentials(this).addListeners();
+    }
+
+    /** Records that this disk may be an old one, so that another import may have followed its own. */
+    public void clearLatestImport() {
+        store.delete(LATEST_IMPORT_KEY);
     }
 
     static @Nullable Table findReplicatedTable(byte[] key) {
@@ -180,37 +202,62 @@ public final class ReplicatedStore implements KeyValueStore {
 
     /** Applies a record from another copy of the log, and returns whether that changed the row's value. */
     public boolean mergeRecord(LogRecord returned) {
-        Table table = findReplicatedTable(returned.key());
-        LogIndex.Entry entry = index.findEntry(returned.key());
-        if (table == null || (entry != null && entry.version().isAfter(returned.version()))) {
+        byte[] key = returned.key();
+        Table table = findReplicatedTable(key);
+        if (table == null) {
             return false;
         }
-        byte[] value = store.get(returned.key());
-        if (entry == null || returned.version().isAfter(entry.version())) {
-            applyRecord(returned, false);
-        } else if (!entry.version().equals(returned.version()) || !Arrays.equals(value, returned.value())) {
-            mergeConcurrentRecords(
-                    table, new LogRecord(entry.key(), entry.version(), value), entry.authored(), returned);
+        LogIndex.Entry entry = index.findEntry(key);
+        RowVersion version = entry == null ? RowVersion.UPGRADED : entry.version();
+        boolean hasEarlierImport = version.hasOtherImport(returned.version()) && store.get(LATEST_IMPORT_KEY) != null;
+        // A row that only an earlier import found has been deleted since, if its table has deletions.
+        if (entry == null && !(hasEarlierImport && DELETABLE_TABLES.contains(table))) {
+            return replaceRecord(returned);
         }
-        boolean changed = !Arrays.equals(value, store.get(returned.key()));
-        if (changed) {
-            listeners.getOrDefault(table, _ -> {}).accept(returned.key());
+        if (entry != null && version.isAfter(returned.version())) {
+            return false;
         }
-        return changed;
+        if (returned.version().isAfter(version) && !(hasEarlierImport && version.isImported())) {
+            return replaceRecord(returned);
+        }
+        LogRecord local = new LogRecord(key, version, store.get(key));
+        if (version.equals(returned.version()) && Arrays.equals(local.value(), returned.value())) {
+            return false;
+        }
+        boolean authored = hasEarlierImport || (entry != null && entry.authored());
+        byte[] value = Arrays.equals(local.value(), returned.value())
+                        || (hasEarlierImport && returned.version().isImported())
+                ? local.value()
+                : resolveConflict(table, local, authored, returned);
+        return replaceRecord(createMergedRecord(key, version, returned.version(), value), authored);
     }
 
-    private void mergeConcurrentRecords(Table table, LogRecord local, boolean authored, LogRecord returned) {
+    private byte @Nullable [] resolveConflict(Table table, LogRecord local, boolean authored, LogRecord returned) {
         Conflict conflict =
                 authored || local.version().getDepth() > returned.version().getDepth()
                         ? new Conflict(local.key(), local.value(), returned.value(), authored)
                         : new Conflict(local.key(), returned.value(), local.value(), false);
-        byte[] value = Arrays.equals(local.value(), returned.value())
-                ? local.value()
-                : resolvers.getOrDefault(table, Conflict::preferred).resolveConflict(conflict);
-        RowVersion version = local.version().isImported() && returned.version().isImported()
-                ? local.version().incrementImportRank()
-                : local.version().createSuccessor(returned.version(), getWriterId());
-        applyRecord(new LogRecord(local.key(), version, value), authored);
+        return resolvers.getOrDefault(table, Conflict::preferred).resolveConflict(conflict);
+    }
+
+    private LogRecord createMergedRecord(byte[] key, RowVersion local, RowVersion returned, byte @Nullable [] value) {
+        return local.isImported() && returned.isImported()
+                ? LogRecord.createImport(key, Math.max(local.importRank(), returned.importRank()) + 1, value)
+                : new LogRecord(key, local.createSuccessor(returned, getWriterId()), value);
+    }
+
+    /** Stores {@code record} as a returned one, whatever the row's version. Returns whether that changed the value. */
+    boolean replaceRecord(LogRecord record) {
+        return replaceRecord(record, false);
+    }
+
+    private boolean replaceRecord(LogRecord record, boolean authored) {
+        boolean changed = !Arrays.equals(store.get(record.key()), record.value());
+        applyRecord(record, authored);
+        if (changed) {
+            listeners.getOrDefault(findReplicatedTable(record.key()), _ -> {}).accept(record.key());
+        }
+        return changed;
     }
 
     private void applyRecord(LogRecord record, boolean authored) {
@@ -282,6 +329,11 @@ public final class ReplicatedStore implements KeyValueStore {
     @Override
     public void abortWrites(Throwable cause) {
         store.abortWrites(cause);
+    }
+
+    @Override
+    public void commitWritesIfLarge() {
+        store.commitWritesIfLarge();
     }
 
     @Override

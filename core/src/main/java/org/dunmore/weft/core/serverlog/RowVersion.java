@@ -13,35 +13,42 @@ import org.dunmore.weft.core.codec.ByteWriter;
  *
  * @param writes the last write of each of the latest {@link #MAX_WRITER_COUNT} writers, newest first
  * @param importRank orders the imports, which gave versions to rows that had no record. A write inherits it
+ * @param importDigest the hash of the imported value from which this version descends, or 0 if there is none
  */
-record RowVersion(List<Write> writes, int importRank) {
+record RowVersion(List<Write> writes, int importRank, long importDigest) {
     static final int MAX_WRITER_COUNT = 16;
 
     /** The version of an absent row, or of one whose record was damaged. Any other version replaces it. */
-    static final RowVersion SALVAGED = new RowVersion(List.of(), 0);
+    static final RowVersion SALVAGED = new RowVersion(List.of(), 0, 0);
 
     /** The version of a row from a backup, or from replaced data, that preceded the log. */
-    static final RowVersion RESTORED = new RowVersion(List.of(), 1);
+    static final RowVersion RESTORED = new RowVersion(List.of(), 1, 0);
 
     /** The version of a row that an intact store held when its table became replicated. */
-    static final RowVersion UPGRADED = new RowVersion(List.of(), 2);
+    static final RowVersion UPGRADED = new RowVersion(List.of(), 2, 0);
 
     record Write(long writerId, long counter) {}
 
     static RowVersion read(ByteReader reader) {
-        return new RowVersion(
-                reader.readList(MAX_WRITER_COUNT, "writer count", in -> new Write(in.readLong(), in.readVarlong())),
-                reader.readVarint());
+        List<Write> writes =
+                reader.readList(MAX_WRITER_COUNT, "writer count", in -> new Write(in.readLong(), in.readVarlong()));
+        int importRank = reader.readVarint();
+        return new RowVersion(writes, importRank, importRank == 0 ? 0 : reader.readLong());
     }
 
     ByteWriter write(ByteWriter writer) {
-        return writer.writeList(
-                        writes, (write, out) -> out.writeLong(write.writerId).writeVarint(write.counter))
+        writer.writeList(writes, (write, out) -> out.writeLong(write.writerId).writeVarint(write.counter))
                 .writeVarint(importRank);
+        return importRank == 0 ? writer : writer.writeLong(importDigest);
     }
 
     boolean isImported() {
         return writes.isEmpty();
+    }
+
+    /** Returns whether this version and {@code other} descend from imports of different values. */
+    boolean hasOtherImport(RowVersion other) {
+        return importRank > 0 && other.importRank > 0 && importDigest != other.importDigest;
     }
 
     /** Returns the length of the longest sequence of writes that led to this version. */
@@ -52,7 +59,8 @@ record RowVersion(List<Write> writes, int importRank) {
     /** Returns whether this version replaces {@code other}. Two different versions are concurrent if neither does. */
     boolean isAfter(RowVersion other) {
         if (other.isImported()) {
-            return isImported() ? importRank > other.importRank : importRank >= other.importRank;
+            return importRank > other.importRank
+                    || (!isImported() && importRank == other.importRank && !hasOtherImport(other));
         }
         Write last = other.writes.getFirst();
         boolean truncated = writes.size() == MAX_WRITER_COUNT && writes.getLast().counter > last.counter;
@@ -73,11 +81,9 @@ record RowVersion(List<Write> writes, int importRank) {
                         .filter(write -> writerIds.add(write.writerId))
                         .limit(MAX_WRITER_COUNT)
                         .toList(),
-                Math.max(importRank, other.importRank));
-    }
-
-    /** Returns a version that replaces this imported one, but no write. */
-    RowVersion incrementImportRank() {
-        return new RowVersion(List.of(), importRank + 1);
+                importRank == other.importRank && hasOtherImport(other)
+                        ? importRank + 1
+                        : Math.max(importRank, other.importRank),
+                importRank >= other.importRank ? importDigest : other.importDigest);
     }
 }

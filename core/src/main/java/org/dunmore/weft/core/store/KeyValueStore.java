@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.collection.MemorySwapFile;
 import org.dunmore.weft.core.collection.PageCache;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,12 @@ public interface KeyValueStore {
      */
     default void abortWrites(Throwable cause) {}
 
+    /**
+     * Commits the writes so far if they take much heap. Only a restartable job may call it, in the first task of the store's
+     * owner, because a crash then keeps a part of that task.
+     */
+    default void commitWritesIfLarge() {}
+
     /** Returns a new cache for data that is derived from this store, with a swap file on the store's kind of medium. */
     default PageCache createPageCache() {
         return new PageCache(new MemorySwapFile(), PageCache.DEFAULT_MAX_BYTES, 0);
@@ -41,13 +48,28 @@ public interface KeyValueStore {
 
     /** Visits the keys that start with {@code prefix}, ascending. */
     default void scanPrefix(byte[] prefix, Visitor visitor) {
+        scan(prefix, createEndKey(prefix), visitor);
+    }
+
+    private static byte[] createEndKey(byte[] prefix) {
         int length = prefix.length;
         while (prefix[length - 1] == (byte) 0xFF) {
             length--;
         }
         byte[] endKey = Arrays.copyOf(prefix, length);
         endKey[length - 1]++;
-        scan(prefix, endKey, visitor);
+        return endKey;
+    }
+
+    /** Returns the keys of {@link #scanPrefix}, which it reads in pages. The consumer may write. */
+    default Stream<byte[]> streamKeys(byte[] prefix) {
+        int pageSize = 1024;
+        byte[] endKey = createEndKey(prefix);
+        return Stream.iterate(
+                        listKeys(prefix, endKey, pageSize),
+                        page -> !page.isEmpty(),
+                        page -> listKeys(Arrays.copyOf(page.getLast(), page.getLast().length + 1), endKey, pageSize))
+                .flatMap(List::stream);
     }
 
     /** Puts the entries of {@link #scanPrefix} into another store. */

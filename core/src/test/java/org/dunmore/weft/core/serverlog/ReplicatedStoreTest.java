@@ -134,6 +134,33 @@ class ReplicatedStoreTest {
     }
 
     @Test
+    void lastOfThreeUpgradesOutlastsOutdatedReplicasAndAWipe() {
+        List<LogRecord> history = new ArrayList<>();
+        for (int upgradeNumber = 1; upgradeNumber <= 3; upgradeNumber++) {
+            MemoryStore data = new MemoryStore();
+            putRow(data, 0, "import " + upgradeNumber);
+            putRow(data, 1, "import " + upgradeNumber);
+            putRow(data, 2, "backup");
+            ReplicatedStore upgraded = openStore(data);
+            history.forEach(upgraded::mergeRecord);
+            history.addAll(listRecords(upgraded));
+            if (upgradeNumber < 3) {
+                putRow(upgraded, 1, "write " + upgradeNumber);
+                putRow(upgraded, 2, "write " + upgradeNumber);
+                history.addAll(listRecords(upgraded));
+            }
+        }
+        Random random = new Random(1);
+        for (int repetition = 0; repetition < 50; repetition++) {
+            Collections.shuffle(history, random);
+            ReplicatedStore wiped = openStore(new MemoryStore());
+            history.forEach(wiped::mergeRecord);
+
+            assertThat(readRows(wiped)).isEqualTo(Map.of(0, "import 3", 1, "import 3", 2, "write 2"));
+        }
+    }
+
+    @Test
     void deletionsAreBounded() {
         for (int number = 0; number < LogIndex.MAX_DELETION_COUNT + 100; number++) {
             putRow(store, number, "login");

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The logs of this server's previous keys that replicas have shown in this run, and the operator's commands on them. */
+/** The logs of this server's previous keys that replicas have shown, and the operator's commands on them. */
 public final class LockedLogs {
     private static final Logger LOG = LoggerFactory.getLogger(LockedLogs.class);
 
@@ -35,6 +35,9 @@ public final class LockedLogs {
     /** Each replica's own header, because an outdated one names an earlier recovery key, or none. */
     private final Map<LogCopy, LogHeader> headers = new HashMap<>();
 
+    /** The logs that were locked while a loss was suspected, by ID. They are stored. */
+    private final Map<Long, LogHeader> lostHeaders = new HashMap<>();
+
     private @Nullable Long replacedLogId;
     private long unlockedMillis = Scheduler.DISTANT_PAST;
 
@@ -42,6 +45,7 @@ public final class LockedLogs {
         this.context = context;
         previousLogs = new PreviousLogs(context.store());
         replacedLogId = context.store().findReplacedLogId();
+        previousLogs.listStoredHeaders().forEach(header -> lostHeaders.put(header.getLogId(), header));
     }
 
     /** Returns the key generations whose logs await {@link #unlockLog} or {@link #discardLogs}. */
@@ -75,6 +79,13 @@ public final class LockedLogs {
         if (replacedLogId != null && lossSuspected) {
             previousLogs.lockLog(replacedLogId);
         }
+        if (lossSuspected) {
+            for (LogHeader header : streamLockedHeaders().toList()) {
+                if (lostHeaders.putIfAbsent(header.getLogId(), header) == null) {
+                    previousLogs.storeHeader(header);
+                }
+            }
+        }
         if (lossSuspected || uptimeMillis > REOPEN_PERIOD_MILLIS) {
             replacedLogId = null;
         }
@@ -89,7 +100,13 @@ public final class LockedLogs {
     }
 
     boolean hasLockedLog() {
-        return !headers.isEmpty() && streamLockedHeaders().findAny().isPresent();
+        return hidesLostRows()
+                || (!headers.isEmpty() && streamLockedHeaders().findAny().isPresent());
+    }
+
+    /** Without a loss, a locked log has nothing to revoke, and its header may come from a thief of its key. */
+    boolean hidesLostRows() {
+        return !lostHeaders.isEmpty() && lostHeaders.keySet().stream().anyMatch(previousLogs::isLocked);
     }
 
     long getUnlockedMillis() {
@@ -121,7 +138,7 @@ public final class LockedLogs {
     }
 
     private Stream<LogHeader> streamLockedHeaders() {
-        return headers.values().stream()
+        return Stream.concat(headers.values().stream(), lostHeaders.values().stream())
                 .filter(header -> header.hasRecoveryKey() && previousLogs.isLocked(header.getLogId()));
     }
 }

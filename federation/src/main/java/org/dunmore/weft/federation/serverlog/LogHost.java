@@ -80,8 +80,7 @@ public final class LogHost {
                 yield REQUEST_COST + (long) RECORD_COST * records.records().size();
             }
             case LogMessage.Write write -> {
-                LogMessage.Written written =
-                        new LogMessage.Written(applyWrite(openLog(ownerName, write.logId()), write));
+                LogMessage.Written written = new LogMessage.Written(applyWrite(ownerName, write));
                 context.scheduler().runAfterSync(() -> responder.accept(written));
                 yield REQUEST_COST
                         + write.updates().stream()
@@ -107,7 +106,8 @@ public final class LogHost {
     }
 
     /** Returns the resulting revision. */
-    private long applyWrite(HostedLog log, LogMessage.Write write) {
+    long applyWrite(String ownerName, LogMessage.Write write) {
+        HostedLog log = openLog(ownerName, write.logId());
         long growth = log.computeGrowth(write.updates());
         if (log.revision == write.expectedRevision() && (growth <= 0 || permitsGrowth(log, growth))) {
             log.applyUpdates(write.updates(), growth);
@@ -139,7 +139,7 @@ public final class LogHost {
                         context.store(), logs.isEmpty() ? 0 : logs.getLast().number + 1, ownerName, logId));
     }
 
-    private LogMessage.LogList listLogs(String ownerName) {
+    LogMessage.LogList listLogs(String ownerName) {
         return new LogMessage.LogList(streamLogs(ownerName)
                 .collect(Collectors.toMap(log -> log.logId, log -> log.revision, (first, _) -> first, TreeMap::new)));
     }

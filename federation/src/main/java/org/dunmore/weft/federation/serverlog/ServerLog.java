@@ -184,6 +184,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
+    public boolean awaitsRecoveryKey() {
+        return lockedLogs.hidesLostRows();
+    }
+
+    @Override
     public boolean hasUnreturnedRecords() {
         return lockedLogs.hasLockedLog()
                 || (!recoveredRooms

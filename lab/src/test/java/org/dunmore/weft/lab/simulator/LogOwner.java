@@ -25,8 +25,9 @@ record LogOwner(Simulation simulation, SimulatedServer server) {
     }
 
     void putRows(int startNumber, int endNumber, String value) {
-        runWrites(store -> IntStream.range(startNumber, endNumber)
-                .forEach(number -> store.put(TABLE.createKey(number), value.getBytes(UTF_8))));
+        byte[] bytes = value.getBytes(UTF_8);
+        runWrites(store ->
+                IntStream.range(startNumber, endNumber).forEach(number -> store.put(TABLE.createKey(number), bytes)));
     }
 
     void deleteRow(int number) {

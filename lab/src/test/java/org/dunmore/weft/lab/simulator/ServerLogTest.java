@@ -297,6 +297,30 @@ class ServerLogTest {
     }
 
     @Test
+    void fullLogTakesRowsButNoEvents() {
+        simulation.enableServerLogs();
+        server.start();
+        int rowCount = 1600;
+        owner.putRows(0, rowCount, "x".repeat((191 << 20) / rowCount));
+        RoomId roomId = createRoom(1);
+        simulation.runFor(2000);
+        assertThat(owner.getLog().getStatus().unarchivedRoomCount()).isZero();
+
+        owner.putRows(rowCount, rowCount + 16, "x".repeat(64 << 10));
+        long recordCount = owner.getLog().getStatus().recordCount();
+        sendMessage(roomId);
+        owner.putRows(rowCount + 16, rowCount + 17, "value");
+        simulation.runFor(2000);
+        assertThat(owner.getLog().getStatus().unarchivedRoomCount()).isOne();
+        assertThat(owner.getLog().getStatus().recordCount()).isEqualTo(recordCount + 1);
+
+        owner.putRows(0, 32, "short");
+        sendMessage(roomId);
+        simulation.runFor(2000);
+        assertThat(owner.getLog().getStatus().unarchivedRoomCount()).isZero();
+    }
+
+    @Test
     void peersOfAnEarlierReleaseAreSkipped() {
         simulation.getServers().forEach(other -> other.setSite("camp"));
         others.subList(0, 5)

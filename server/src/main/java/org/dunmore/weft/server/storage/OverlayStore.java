@@ -60,6 +60,7 @@ public final class OverlayStore implements KeyValueStore {
     @Override
     public void delete(byte[] key) {
         overlay.put(key, new Write(key, null));
+        writtenBytes += ENTRY_OVERHEAD_BYTES;
         listener.onWritten(ENTRY_OVERHEAD_BYTES + key.length);
     }
 
@@ -93,7 +94,8 @@ public final class OverlayStore implements KeyValueStore {
         writtenBytes = 0;
     }
 
-    void commitWritesIfLarge() {
+    @Override
+    public void commitWritesIfLarge() {
         if (writtenBytes >= LARGE_BATCH_BYTES) {
             commitWrites();
         }

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.io.ByteArrayInputStream;
@@ -51,10 +52,7 @@ class DeadDiskTest extends FederationFixture {
     void recoveryKeyReturnsTheAccountsOfALostKey() throws Exception {
         addReplica();
         assertThatThrownBy(() -> runOn("north", "key", "create-recovery")).hasMessageContaining("--replace");
-        String printedLine = runOn("north", "key", "create-recovery", "--replace")
-                .lines()
-                .findFirst()
-                .orElseThrow();
+        String printedLine = replaceRecoveryKey();
         awaitReplication();
         JsonNode summary = getSummary("north");
         loseDiskAndKey();
@@ -67,6 +65,36 @@ class DeadDiskTest extends FederationFixture {
 
         assertThat(alice.get("/joined_rooms").toString()).contains(roomId);
         assertThat(getSummary("north")).isEqualTo(summary);
+    }
+
+    @Test
+    void credentialsOfABackupWaitForTheRecoveryKey() throws Exception {
+        JsonClient revoked = federation.registerUser("north", "revoked");
+        setPassword("/users", "nurse", "old password");
+        runOn("north", "backup", directory.resolve("backup"));
+        revoked.sendRequest("POST", "/logout", Map.of());
+        setPassword("/users/reset_password", "nurse", "new password");
+        String recoveryKey = replaceRecoveryKey();
+        addReplica();
+        wipeDisk();
+        runOn("north", "restore", directory.resolve("backup"));
+        startWithNewKey();
+
+        assertThatThrownBy(() -> revoked.get("/account/whoami")).hasMessageContaining("weft key recover");
+        federation.stopServer("south");
+        federation.stopServer("north");
+        federation.startServer("north");
+        assertThatThrownBy(() -> logIn("nurse", "old password")).hasMessageContaining("weft key recover");
+        assertThatThrownBy(() -> logIn("nurse", "new password")).hasMessageContaining("weft key recover");
+        setPassword("/users/reset_password", "alice", "granted password");
+        logIn("alice", "granted password");
+
+        federation.startServer("south");
+        runRecover(recoveryKey);
+        waitUntil(() -> String.valueOf(catchThrowable(() -> revoked.get("/account/whoami")))
+                .contains("not valid"));
+        assertThatThrownBy(() -> logIn("nurse", "old password")).hasMessageContaining("password");
+        logIn("nurse", "new password");
     }
 
     @Test
@@ -113,6 +141,23 @@ class DeadDiskTest extends FederationFixture {
         assertThat(alice.get(ACCOUNT_DATA_PATH).has("lost")).isFalse();
     }
 
+    private void setPassword(String path, String username, String password) {
+        federation
+                .createAdminClient("north")
+                .sendRequest("POST", path, Map.of("username", username, "password", password));
+    }
+
+    private void logIn(String username, String password) {
+        alice.sendRequest("POST", "/login", Map.of("type", "m.login.password", "user", username, "password", password));
+    }
+
+    private String replaceRecoveryKey() {
+        return runOn("north", "key", "create-recovery", "--replace")
+                .lines()
+                .findFirst()
+                .orElseThrow();
+    }
+
     private void runRecover(String input) {
         InputStream standardInput = System.in;
         System.setIn(new ByteArrayInputStream(input.getBytes(UTF_8)));
@@ -125,6 +170,10 @@ class DeadDiskTest extends FederationFixture {
 
     private void loseDiskAndKey() throws Exception {
         wipeDisk();
+        startWithNewKey();
+    }
+
+    private void startWithNewKey() throws Exception {
         LocalFederation.runCommand("key", "request", "north", "--output", directory.resolve("north/second"));
         LocalFederation.runCommand(
                 "federation",

@@ -221,14 +221,70 @@ class AccountMergeTest {
         restored.getAnonymousUser().get(path + keptToken).assertBody("{'valid':true}");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void secondUpgradeKeepsThePasswordOfTheEarlierRelease(boolean isWrittenBeforeTheMerge) {
+        ApiFixture first = upgradeServer(lost);
+        resetPassword(restored, SPLIT_PASSWORD);
+        restored = upgradeServer(restored);
+        if (isWrittenBeforeTheMerge) {
+            getUser(restored, logIn(restored, SPLIT_PASSWORD))
+                    .post("/logout/all", "{}")
+                    .assertOk();
+        }
+
+        mergeLog(first);
+
+        assertThat(listValidPasswords()).containsExactly(SPLIT_PASSWORD);
+        assertThat(listValidTokens(oldToken)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changeAfterTheFirstUpgradeUndoesNoRevocationBeforeTheSecond(boolean isSuspension) {
+        ApiFixture first = upgradeServer(lost);
+        changePassword(first, LOST_PASSWORD);
+        if (isSuspension) {
+            ApiFixture.runOnLoop(() -> restored.api.getAccounts().suspendUser("nurse"));
+        } else {
+            getUser(restored, oldToken).post("/logout", "{}").assertOk();
+        }
+        restored = upgradeServer(restored);
+
+        mergeLog(first);
+
+        assertThat(listValidTokens(oldToken)).isEmpty();
+        assertThat(listValidPasswords()).isEqualTo(isSuspension ? List.of() : List.of(LOST_PASSWORD));
+    }
+
+    @Test
+    void secondUpgradeKeepsALoginOfTheEarlierReleaseAndALogoutAfterTheFirst() {
+        ApiFixture first = upgradeServer(lost);
+        getUser(first, oldToken).post("/logout", "{}").assertOk();
+        String laterToken = logIn(restored, OLD_PASSWORD);
+        restored = upgradeServer(restored);
+
+        mergeLog(first);
+
+        assertThat(listValidTokens(oldToken, laterToken)).containsExactly(laterToken);
+    }
+
+    private ApiFixture upgradeServer(ApiFixture server) {
+        return new ApiFixture(lost, ApiFixture.removeLog(server.store));
+    }
+
     private void restoreBackup(MemoryStore backup, MemoryStore replaced) {
         new DataLoss(DataLoss.Cause.RESTORED_BACKUP, 0).writeTo(backup);
         ApiFixture.runOnLoop(() -> restored = new ApiFixture(lost, lost.addReplacedLog(replaced, backup)));
     }
 
     private void mergeLogs() {
+        mergeLog(lost);
+    }
+
+    private void mergeLog(ApiFixture source) {
         ApiFixture.runOnLoop(() -> {
-            restored.addReplacedLog(lost.store, restored.store);
+            restored.addReplacedLog(source.store, restored.store);
             LogInbox.mergeRecords(restored.gateway.replicatedStore);
         });
     }

@@ -84,6 +84,11 @@ final class FakeGateway implements RoomGateway {
             }
 
             @Override
+            public boolean awaitsRecoveryKey() {
+                return false;
+            }
+
+            @Override
             public boolean hasUnreturnedRecords() {
                 return false;
             }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
@@ -237,6 +238,24 @@ class RegistrationTest {
         wiped.pullFrom(server, roomId);
 
         stranger.get("/rooms/" + roomId + "/state").assertError(401, "M_UNKNOWN_TOKEN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinOfTheMaximumSizeIsAcceptedAndItsReturnLocksNothing(boolean isJoined) {
+        User user = registerBeforeFirstContact(server, "doctor");
+        MemoryStore backup = ApiFixture.copyStore(server.store, new MemoryStore());
+        String roomId = (isJoined ? user : server.registerUser("nurse")).createRoom("{'preset':'public_chat'}");
+        String template = "{'membership':'join','padding':'%s'}";
+        String padding =
+                "x".repeat(EventBody.MAX_CONTENT_BYTES - template.formatted("").length());
+        String path = "/rooms/" + roomId + "/state/m.room.member/@doctor:a.test";
+
+        user.put(path, template.formatted(padding + "x")).assertError(413, "M_TOO_LARGE");
+        user.put(path, template.formatted(padding)).assertOk();
+
+        assertThat(user.get(path).getString("padding")).isEqualTo(padding);
+        assertReturnedJoinLocksNothing(backup, server, user, roomId);
     }
 
     @Test

@@ -16,18 +16,21 @@ final class AccountMerge {
     /** A random ID for each of the latest passwords that the operator has set, oldest first. */
     private static final String GRANT_IDS = "grant_ids";
 
+    /** The log, and so the server key, under which the operator last set the password. */
+    static final String GRANT_LOG_ID = "grant_log_id";
+
     private static final int MAX_GRANT_COUNT = 16;
     private static final int GRANT_ID_BYTES = 8;
 
     private AccountMerge() {}
 
     /** Records in {@code account} that the operator has chosen its password. */
-    static ObjectNode addGrant(ObjectNode account) {
+    static ObjectNode addGrant(ObjectNode account, long logId) {
         ArrayNode grantIds = account.withArrayProperty(GRANT_IDS).add(Secrets.createToken(GRANT_ID_BYTES));
         if (grantIds.size() > MAX_GRANT_COUNT) {
             grantIds.remove(0);
         }
-        return account.retain("user_id", GRANT_IDS, Accounts.ENDED_EVENT_IDS);
+        return account.retain("user_id", GRANT_IDS, Accounts.ENDED_EVENT_IDS).put(GRANT_LOG_ID, logId);
     }
 
     /** {@code authored} says that this disk wrote {@code preferred} after it had lost {@code other}. */

@@ -61,7 +61,7 @@ public final class Accounts {
         accounts.forEach(this::cacheAccount);
         accounts.setResolver(context.gateway().getReplicatedStore(), AccountMerge::mergeAccounts);
         accounts.addReturnListener(context.gateway().getReplicatedStore(), key -> handleReturnedAccount(key[0]));
-        context.rooms().addReturnedEventListener(EventTypes.MEMBER, (_, event) -> handleReturnedEvent(event));
+        context.rooms().addReturnedEventListener(EventTypes.MEMBER, this::handleReturnedEvent);
     }
 
     private void handleReturnedAccount(String userId) {
@@ -104,7 +104,7 @@ public final class Accounts {
         }
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
-            insertUser(AccountMerge.addGrant(createAccount(userId)), passwordHash);
+            insertUser(AccountMerge.addGrant(createAccount(userId), devices.getLogId()), passwordHash);
             return userId;
         });
     }
@@ -126,7 +126,7 @@ public final class Accounts {
             if (state != expectedState) {
                 throw state.createError(userId);
             }
-            storeAccount(AccountMerge.addGrant(account), passwordHash);
+            storeAccount(AccountMerge.addGrant(account, devices.getLogId()), passwordHash);
             unverifiedAccounts.removeUser(userId);
             devices.deleteAllDevices(userId);
         });
@@ -172,9 +172,9 @@ public final class Accounts {
                 || endedEventIdsByUser.getOrDefault(userId, Set.of()).contains(eventId);
     }
 
-    /** Returns {@code body}, with the mark of {@link UnverifiedAccounts} if it needs one. */
-    public EventBody addRegistrationMark(EventBody body) {
-        return unverifiedAccounts.addMark(body);
+    /** Appends {@code body} to {@code room}, with the mark of {@link UnverifiedAccounts} if it needs one. */
+    public StoredEvent authorMarkedEvent(Room room, EventBody body) {
+        return unverifiedAccounts.authorMarkedEvent(room, body);
     }
 
     public boolean isLocked(String userId) {
@@ -264,8 +264,8 @@ public final class Accounts {
         storeAccount(account, passwordHash);
     }
 
-    private void handleReturnedEvent(StoredEvent event) {
-        if (hasUser(event.getSender()) && unverifiedAccounts.isJoinOfOtherHolder(event.getBody())) {
+    private void handleReturnedEvent(Room room, StoredEvent event) {
+        if (hasUser(event.getSender()) && unverifiedAccounts.isJoinOfOtherHolder(room, event)) {
             storeAccount(getAccount(event.getSender()).put(AccountMerge.LOCKED, true), null);
             devices.deleteAllDevices(event.getSender());
         }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -46,11 +47,13 @@ public final class Devices {
     private final JsonTable tokens;
     private final JsonTable accounts;
     private final RoomGateway gateway;
+    private final ServerLogGate serverLog;
     private final SecureRandom random = new SecureRandom();
     private final Map<String, Session> sessionsByTokenHash = new LruMap<>(MAX_CACHED_SESSIONS);
 
     public Devices(ServerContext context) {
         gateway = context.gateway();
+        serverLog = gateway.getServerLog();
         devices = new JsonTable(context.store(), Table.DEVICES);
         tokens = new JsonTable(context.store(), Table.ACCESS_TOKENS);
         accounts = new JsonTable(context.store(), Table.ACCOUNTS);
@@ -76,7 +79,24 @@ public final class Devices {
 
     /** Returns the session of the access token with {@code tokenHash}, or throws {@link MatrixException}. */
     Session getSession(String tokenHash) {
-        return sessionsByTokenHash.computeIfAbsent(tokenHash, this::loadSession);
+        Session session = sessionsByTokenHash.computeIfAbsent(tokenHash, this::loadSession);
+        requireKnownCredentials(session.userId());
+        return session;
+    }
+
+    /** Throws a 503 if a locked log may revoke credentials of {@code userId}. A grant under the current key follows that log. */
+    void requireKnownCredentials(String userId) {
+        if (serverLog.awaitsRecoveryKey()) {
+            ObjectNode account = accounts.find(userId);
+            if (account == null || account.path(AccountMerge.GRANT_LOG_ID).longValue(0) != getLogId()) {
+                throw ClientErrors.createCatchingUpError(
+                        "logins", "retry later; the server's operator must run \"weft key recover\"");
+            }
+        }
+    }
+
+    long getLogId() {
+        return gateway.getReplicatedStore().getCipher().getLogId();
     }
 
     private Session loadSession(String tokenHash) {
@@ -86,7 +106,7 @@ public final class Devices {
         ObjectNode device = getSessionRow(devices, userId, deviceId);
         if (!device.get("token_hash").stringValue().equals(tokenHash)
                 || !isValid(device, getSessionRow(accounts, userId))) {
-            throw createTokenError(gateway.getServerLog().hasUnreturnedRecords());
+            throw createTokenError(serverLog.hasUnreturnedRecords());
         }
         return new Session(userId, deviceId, token.get("number").longValue(), tokenHash);
     }
@@ -101,7 +121,7 @@ public final class Devices {
 
     /** A client discards its session and its local data after a 401, so a login that can still return gets a 503. */
     private MatrixException createTokenError(boolean mayResultFromLoss) {
-        return mayResultFromLoss && gateway.getServerLog().mayLackRows()
+        return mayResultFromLoss && serverLog.mayLackRows()
                 ? ClientErrors.createCatchingUpError("logins", "retry later, or log in again")
                 : new MatrixException(401, "M_UNKNOWN_TOKEN", "the access token is not valid");
     }

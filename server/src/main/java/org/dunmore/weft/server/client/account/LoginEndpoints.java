@@ -113,6 +113,7 @@ public final class LoginEndpoints {
         }
         String userId = parseUserId(body);
         Devices.DeviceOptions device = Devices.DeviceOptions.parse(body);
+        devices.requireKnownCredentials(userId);
         return verifyPassword(addressId, userId, listLoginLimits(addressId, userId, device.deviceId()), body)
                 .thenApply(matches -> {
                     if (!matches

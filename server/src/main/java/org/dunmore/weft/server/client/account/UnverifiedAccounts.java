@@ -1,28 +1,35 @@
 package org.dunmore.weft.server.client.account;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The accounts that clients registered on this disk while it might have lost an account with the same user ID. The rooms of
  * that account can return before its record, or without it. Each own join of such an account therefore carries a random ID,
- * and a returned join without it is that of another person.
+ * and a returned join without it is that of another person. A join whose content has no space for the ID follows one that has it.
  */
 public final class UnverifiedAccounts {
     private static final String CONTENT_KEY = "org.dunmore.weft.registration_id";
     private static final int ID_BYTES = 8;
+    private static final byte[] JOIN_CONTENT = "{\"membership\":\"join\"}".getBytes(UTF_8);
 
     private final ServerContext context;
     private final JsonTable marks;
@@ -53,19 +60,18 @@ public final class UnverifiedAccounts {
         marks.delete(userId);
     }
 
-    EventBody addMark(EventBody body) {
+    StoredEvent authorMarkedEvent(Room room, EventBody body) {
         ObjectNode mark = isOwnJoin(body) ? marks.find(body.sender()) : null;
-        if (mark == null) {
-            return body;
+        EventBody marked = mark == null ? body : tryAddMark(body, mark);
+        if (marked == null && !isJoin(room.getCurrentState().get(EventTypes.MEMBER, body.sender()))) {
+            authorMarkedEvent(room, new EventBody(body.sender(), body.type(), body.stateKey(), JOIN_CONTENT));
         }
-        byte[] content = JsonFields.serializeValue(
-                requireNonNull(Json.parseObject(body.content())).setAll(mark));
-        JsonFields.requireSize("the event's content", content, EventBody.MAX_CONTENT_BYTES);
-        return new EventBody(body.sender(), body.type(), body.stateKey(), content);
+        return context.rooms().authorEvent(room, marked == null ? body : marked);
     }
 
-    /** Returns whether the lost event {@code body} shows that its sender's ID had another holder. */
-    boolean isJoinOfOtherHolder(EventBody body) {
+    /** Returns whether the lost {@code event} shows that its sender's ID had another holder. */
+    boolean isJoinOfOtherHolder(Room room, StoredEvent event) {
+        EventBody body = event.getBody();
         if (!isOwnJoin(body)) {
             return false;
         }
@@ -74,7 +80,26 @@ public final class UnverifiedAccounts {
                 || (mark != null
                         && body.erasure() == null
                         && !mark.get(CONTENT_KEY)
-                                .equals(Contents.parseContent(body).get(CONTENT_KEY)));
+                                .equals(Contents.parseContent(body).get(CONTENT_KEY))
+                        && (tryAddMark(body, mark) != null || !replacesJoin(room, event)));
+    }
+
+    /** Returns null if the content of {@code body} has no space for {@code mark}. */
+    private static @Nullable EventBody tryAddMark(EventBody body, ObjectNode mark) {
+        byte[] content = JsonFields.serializeValue(
+                requireNonNull(Json.parseObject(body.content())).setAll(mark));
+        return content.length > EventBody.MAX_CONTENT_BYTES
+                ? null
+                : new EventBody(body.sender(), body.type(), body.stateKey(), content);
+    }
+
+    private static boolean replacesJoin(Room room, StoredEvent event) {
+        StateEvent member = room.getStateGraph().getEventOfFrontier(event.getFrontierAfter());
+        return isJoin(member.getReplacedEvent());
+    }
+
+    private static boolean isJoin(@Nullable StateEvent member) {
+        return member != null && member.getMembership() == Membership.JOIN;
     }
 
     private static boolean isOwnJoin(EventBody body) {

@@ -126,7 +126,7 @@ public final class RoomAccess {
     }
 
     StoredEvent appendEvent(Room room, EventBody body) {
-        return context.rooms().authorEvent(room, accounts.addRegistrationMark(body));
+        return accounts.authorMarkedEvent(room, body);
     }
 
     static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {

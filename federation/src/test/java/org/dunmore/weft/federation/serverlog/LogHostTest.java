@@ -1,0 +1,95 @@
+package org.dunmore.weft.federation.serverlog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.dunmore.weft.core.crypto.CertificateAuthority;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.core.serverlog.RecordId;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.LogMessage;
+import org.junit.jupiter.api.Test;
+
+/** The byte quotas of a replica, at their real sizes. All records share one array. */
+class LogHostTest {
+    private static final int RECORDS_PER_MIB = 8;
+    private static final byte[] RECORD = new byte[(1 << 20) / RECORDS_PER_MIB - 64];
+
+    private final NodeContext context = createContext();
+    private boolean storageAvailable = true;
+    private LogHost host = new LogHost(context, () -> storageAvailable);
+
+    @Test
+    void fullLogAcceptsOnlyWritesThatDoNotEnlargeIt() {
+        assertThat(fillLog("a.test", 1)).isEqualTo(256 * RECORDS_PER_MIB);
+
+        assertThat(tryWrite("a.test", 1, 0, new byte[RECORD.length + 1])).isFalse();
+        assertThat(tryWrite("a.test", 1, 0, RECORD)).isTrue();
+        assertThat(tryWrite("a.test", 1, 0, new byte[0])).isTrue();
+        assertThat(tryWrite("a.test", 1, 9000, RECORD)).isTrue();
+        assertThat(host.getBytesByOwner()).isEqualTo(Map.of("a.test", 256L << 20));
+    }
+
+    @Test
+    void quotaOfAnOwnerOutlastsARestart() {
+        assertThat(fillLog("a.test", 1) + fillLog("a.test", 2)).isEqualTo(512 * RECORDS_PER_MIB);
+
+        host = new LogHost(context, () -> true);
+
+        assertThat(tryWrite("a.test", 3, 0, new byte[1])).isFalse();
+        assertThat(tryWrite("b.test", 3, 0, RECORD)).isTrue();
+    }
+
+    @Test
+    void fifthLogOfAnOwnerIsRefused() {
+        for (int logId = 1; logId <= 5; logId++) {
+            assertThat(tryWrite("a.test", logId, 0, RECORD)).isEqualTo(logId < 5);
+        }
+    }
+
+    @Test
+    void allOwnersShareTwoGibibytes() {
+        for (int index = 0; index <= 8; index++) {
+            assertThat(fillLog(index + ".test", 1)).isEqualTo(index < 8 ? 256 * RECORDS_PER_MIB : 0);
+        }
+    }
+
+    @Test
+    void fullDiskAcceptsADeletionButNoRecord() {
+        assertThat(tryWrite("a.test", 1, 0, RECORD)).isTrue();
+        storageAvailable = false;
+
+        assertThat(tryWrite("a.test", 1, 1, RECORD)).isFalse();
+        assertThat(tryWrite("a.test", 1, 0, new byte[0])).isTrue();
+        assertThat(host.getBytesByOwner()).isEmpty();
+    }
+
+    /** Returns the number of accepted records. */
+    private int fillLog(String ownerName, long logId) {
+        int recordCount = 0;
+        while (recordCount < 1024 * RECORDS_PER_MIB && tryWrite(ownerName, logId, recordCount, RECORD)) {
+            recordCount++;
+        }
+        return recordCount;
+    }
+
+    private boolean tryWrite(String ownerName, long logId, int recordNumber, byte[] sealed) {
+        long revision = host.listLogs(ownerName).revisions().getOrDefault(logId, LogMessage.NO_REVISION);
+        List<LogMessage.Update> updates = List.of(new LogMessage.Update(new RecordId(0, recordNumber), 1, sealed));
+        return host.applyWrite(ownerName, new LogMessage.Write(logId, revision, revision + 1, updates)) != revision;
+    }
+
+    private static NodeContext createContext() {
+        SigningKey key = SigningKey.generate();
+        CertificateAuthority authority = new CertificateAuthority(key);
+        ServerIdentity identity =
+                new ServerIdentity(authority.issueCertificate("host.test", key.getPublicKey(), 1), key);
+        ReplicatedStore store = new ReplicatedStore(new MemoryStore(), identity, false, new Random(1)::nextLong);
+        return new NodeContext(identity, authority.getTrustRoot(), null, store, null, null);
+    }
+}
