@@ -59,5 +59,5 @@ The noise exceeds the difference. The third pair had the least load, and suggest
 These need damage to both copies, or to data that has no copy yet.
 
 - An event behind one that exists nowhere cannot keep its ID, because no peer accepts an event without its ancestors.
-- Destroyed bytes do not tell which rows they held. A destroyed logout, password change or redaction is undone until another server returns it. Refusing all credentials instead would lock every user out of a hospital's server.
+- A destroyed redaction is undone until another server returns it. [withheld-rows.md](withheld-rows.md) covers destroyed changes of credentials.
 - A room whose later state or redactions wait behind a gap can answer wrongly or not at all. It does not answer, and takes no message, which breaks P3 for that room.

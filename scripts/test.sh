@@ -20,7 +20,7 @@ list_stages() {
   for file in ./*/package.json; do
     basename "$(dirname "$file")"
   done
-  printf '%s\n' operations cluster multi-host full-disk format shell
+  printf '%s\n' rebuild operations cluster multi-host full-disk format shell
   for file in scenarios/ci/*.json; do
     echo "scenario-$(basename "$file" .json)"
   done
@@ -32,6 +32,7 @@ find_skip_reason() {
     java | format) ;;
     operations) find_missing_programs curl jq openssl ;;
     shell) find_missing_programs shellcheck ;;
+    rebuild) if ((EUID == 0)); then find_missing_programs strace mkfs.ext4; else echo "mounts need root"; fi ;;
     checker) find_node_problem ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
   esac
@@ -69,7 +70,7 @@ run_stage() {
       ;;
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
-    cluster | multi-host | operations | full-disk) "scripts/test-$1.sh" ;;
+    cluster | multi-host | operations | full-disk | rebuild) "scripts/test-$1.sh" ;;
     scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
     *) cd "$1" && npm test ;;
   esac

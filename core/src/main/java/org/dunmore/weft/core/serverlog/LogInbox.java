@@ -25,6 +25,7 @@ public final class LogInbox {
      */
     public static void copyRecords(
             KeyValueStore source, SigningKey serverKey, Consumer<Consumer<KeyValueStore>> batchWriter) {
+        batchWriter.accept(target -> LogRepair.copyWithheldRows(source, target));
         LogCipher cipher = LogCipher.fromServerKey(serverKey);
         Stream<LogRecord> records = LogImport.findLogId(source) == null
                 ? streamUnversionedRecords(source)

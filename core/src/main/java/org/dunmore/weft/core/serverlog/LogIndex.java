@@ -266,7 +266,7 @@ public final class LogIndex {
         }
     }
 
-    private static Entry readEntry(KeyValueStore store, byte[] indexKey) {
+    static Entry readEntry(KeyValueStore store, byte[] indexKey) {
         return Entry.decodeEntry(requireNonNull(store.get(indexKey)));
     }
 

@@ -57,6 +57,7 @@ public final class ReplicatedStore implements KeyValueStore {
     private final ServerIdentity identity;
     private final LogCipher cipher;
     private final LogIndex index;
+    private final WithheldRows withheldRows;
     private final LongSupplier random;
     private final Map<Table, Consumer<byte[]>> listeners = new EnumMap<>(Table.class);
     private final Map<Table, Conflict.Resolver> resolvers = new EnumMap<>(Table.class);
@@ -72,6 +73,7 @@ public final class ReplicatedStore implements KeyValueStore {
         this.random = random;
         this.store = store;
         this.identity = identity;
+        withheldRows = new WithheldRows(store, this);
         cipher = LogCipher.fromServerKey(identity.signingKey());
         Long storedLogId = LogImport.findLogId(store);
         RowVersion versionAfterLoss = storedLogId == null ? RowVersion.RESTORED : RowVersion.SALVAGED;
@@ -158,6 +160,10 @@ public final class ReplicatedStore implements KeyValueStore {
         return index;
     }
 
+    public WithheldRows getWithheldRows() {
+        return withheldRows;
+    }
+
     public LogCipher getCipher() {
         return cipher;
     }
@@ -204,7 +210,7 @@ public final class ReplicatedStore implements KeyValueStore {
     public boolean mergeRecord(LogRecord returned) {
         byte[] key = returned.key();
         Table table = findReplicatedTable(key);
-        if (table == null) {
+        if (table == null || !withheldRows.admitRecord(returned)) {
             return false;
         }
         LogIndex.Entry entry = index.findEntry(key);
@@ -271,7 +277,8 @@ public final class ReplicatedStore implements KeyValueStore {
     }
 
     private void writeRow(byte[] key, byte @Nullable [] value) {
-        if (Arrays.equals(store.get(key), value)
+        RowVersion withheldVersion = withheldRows.removeRow(key);
+        if (withheldVersion == null && Arrays.equals(store.get(key), value)
                 && !(DECISION_TABLES.contains(findReplicatedTable(key)) && mayLackRows.getAsBoolean())) {
             return;
         }
@@ -284,6 +291,9 @@ public final class ReplicatedStore implements KeyValueStore {
         }
         LogIndex.Entry entry = index.findEntry(key);
         RowVersion replaced = entry == null ? RowVersion.SALVAGED : entry.version();
+        if (withheldVersion != null && withheldVersion.isAfter(replaced)) {
+            replaced = withheldVersion;
+        }
         LogRecord record =
                 new LogRecord(key, isChunk ? replaced : replaced.createSuccessor(replaced, getWriterId()), value);
         if (record.getRowBytes() > LogRecord.MAX_ROW_BYTES) {

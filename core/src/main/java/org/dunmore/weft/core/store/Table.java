@@ -167,6 +167,9 @@ public enum Table {
     DAMAGE_REPORTS(0x98, Kind.PRIMARY),
     /** A rebuild carries these rows over with the events of the rooms. */
     SALVAGED_EVENTS(0x99),
+    WITHHELD_ROWS(0x9B, Kind.PRIMARY),
+    /** The {@link #RECEIPTS} of a replaced store. Their positions are ignored. */
+    SALVAGED_RECEIPTS(0x9C, Kind.PRIMARY),
     REISSUED_EVENTS(0x9A, Kind.PRIMARY);
 
     /** Where the rows of a table come from after a loss. */

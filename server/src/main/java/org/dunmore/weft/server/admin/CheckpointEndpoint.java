@@ -15,7 +15,10 @@ record CheckpointEndpoint(AdminContext context) {
         return context.committer()
                 .awaitDurable()
                 .thenApplyAsync(
-                        _ -> context.database().createCheckpoint(),
+                        _ -> {
+ context.database().repairAndVerifyFiles();
+ return context.database().createCheckpoint();
+},
                         Thread.ofPlatform().name("weft-checkpoint")::start)
                 .handleAsync(
                         CheckpointEndpoint::createResponse, context.server().eventLoop());

@@ -15,7 +15,7 @@ import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 
-/** The operator's commands on the recovery key, and on the server logs of previous keys. */
+/** The operator's commands on the recovery key, the server logs of previous keys, and withheld rows. */
 record ServerLogEndpoints(AdminContext context) {
     private static final long WAIT_TIMEOUT_MILLIS = 20_000;
 
@@ -70,6 +70,10 @@ record ServerLogEndpoints(AdminContext context) {
         List<Integer> generations = requireLockedGenerations();
         getLockedLogs().discardLogs();
         return Response.fromJson(Map.of("generations", generations));
+    }
+
+    Response acceptWithheldRows() {
+        return Response.fromJson(Map.of("row_count", context.server().gateway().getReplicatedStore().getWithheldRows().acceptRows()));
     }
 
     private List<Integer> requireLockedGenerations() {

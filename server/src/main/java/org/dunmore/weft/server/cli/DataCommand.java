@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.cli;
 
+import tools.jackson.databind.JsonNode;
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -65,7 +68,7 @@ abstract class DataCommand implements Callable<Integer> {
     static String describeMissingUploads(List<MediaId> ids) {
         return ids.isEmpty()
                 ? ""
-                : "\nWarning: " + ids.size() + " uploaded files are missing from media/uploads, such as "
+                : "\nWarning: " + ids.size() + " uploaded files are missing from media/uploads or damaged, such as "
                         + ids.subList(0, Math.min(ids.size(), MAX_NAMED_UPLOAD_COUNT))
                         + "; copy them from another backup, or they stay lost unless another server has them";
     }
@@ -106,8 +109,23 @@ abstract class DataCommand implements Callable<Integer> {
         }
     }
 
+    @Command(
+            name = "accept-withheld-rows",
+            description = "Unlocks the accounts that disk damage has locked, with their last readable passwords.")
+    static final class AcceptWithheldRows extends DataCommand {
+        @Override
+        String executeCommand(ServerConfig config) {
+            int rowCount = JsonClient.forAdminApi(config).post("/withheld_rows/accept", Map.of()).path("row_count").asInt();
+            return "Accepted " + rowCount + " rows of accounts, aliases and the room directory. They may be outdated: repeat each"
+                    + " recent password change, suspension and deactivation. The affected users must log in again";
+        }
+    }
+
     @Command(name = "backup", description = "Copies a running server's data to a new directory and verifies the copy.")
     static final class Backup extends DataCommand {
+        private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(30);
+        private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
         @Parameters(paramLabel = "DIRECTORY")
         Path target;
 
@@ -138,11 +156,30 @@ abstract class DataCommand implements Callable<Integer> {
             }
         }
 
-        private static void copyCheckpoint(ServerConfig config, Path staging) throws IOException {
-            String name = JsonClient.forAdminApi(config)
-                    .post("/checkpoints", Map.of())
-                    .path("name")
-                    .asString();
+        /** The server verifies its files for a checkpoint. Damage that its mirror cannot repair makes it rebuild the database. */
+        private JsonNode requestCheckpoint(ServerConfig config) {
+            JsonClient admin = JsonClient.forAdminApi(config);
+            try {
+                return admin.postWithoutTimeout("/checkpoints");
+            } catch (ConfigException e) {
+                if (!DiskRepair.isRepairPending(config.dataDirectory())) {
+                    throw e;
+                }
+            }
+            spec.commandLine().getErr().println("The database is damaged; waiting for the server to rebuild it");
+            for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(POLL_INTERVAL.toNanos())) {
+                try {
+                    return admin.postWithoutTimeout("/checkpoints");
+                } catch (ConfigException e) {
+                    if (System.nanoTime() - startNanos > REBUILD_TIMEOUT.toNanos() || Thread.currentThread().isInterrupted()) {
+                        throw e;
+                    }
+                }
+            }
+        }
+
+        private void copyCheckpoint(ServerConfig config, Path staging) throws IOException {
+            String name = requestCheckpoint(config).path("name").asString();
             if (!name.matches(Database.CHECKPOINT_PREFIX + "[0-9]+")) {
                 throw new ConfigException("admin.listen is not the address of a Weft server");
             }

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
             DataCommand.Backup.class,
             RestoreCommand.class,
             DataCommand.Verify.class,
+            DataCommand.AcceptWithheldRows.class,
             BundleCommand.class,
             EraseCommand.class,
             DoctorCommand.class

@@ -79,7 +79,7 @@ final class RestoreCommand extends DataCommand {
         try (PartialOutput scratch = new PartialOutput(dataDirectory.resolve("rows"));
                 Database restored = new Database(staging)) {
             restored.recordDataLoss(DataLoss.Cause.RESTORED_BACKUP);
-            Path rows = DiskRepair.locateReadableRows(dataDirectory, scratch.getDirectory());
+            Path rows = DiskRepair.locateReadableRows(dataDirectory, scratch.getDirectory(), identity);
             String notes = new ReplacedData(dataDirectory, restored, config.media(), identity).copyLaterChanges(rows);
             uploadIds.addAll(media.backup().listUploadIds());
             String eventNote =
@@ -90,7 +90,7 @@ final class RestoreCommand extends DataCommand {
             restored.applyWrites(store -> MediaDirectory.removeUploadEntries(erasedUploadIds, store, config.media()));
             erasedUploadIds.forEach(uploadIds::remove);
             uploadIds.addAll(MediaDirectory.listEntryIds(new OverlayStore(restored), config.media()));
-            return eventNote + notes;
+            return eventNote + notes + DiskRepair.describeWithheldRows(new OverlayStore(restored));
         }
     }
 

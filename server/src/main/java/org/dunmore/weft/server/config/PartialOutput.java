@@ -94,8 +94,9 @@ public final class PartialOutput implements AutoCloseable {
 
     /** Durably renames {@link #getDirectory} to the target, which must not exist. */
     public void publishDirectory() throws IOException {
-        Files.delete(directory.resolve(LOCK_NAME));
+        // In the other order, a crash would leave a directory that never counts as abandoned.
         DurableFiles.renamePath(directory, target);
+        Files.delete(target.resolve(LOCK_NAME));
     }
 
     @Override

@@ -48,11 +48,10 @@ final class CommitMarker implements AutoCloseable {
 
     /** Returns null if the file is missing or damaged. */
     static @Nullable Content readContent(Path directory) throws IOException {
-        Path file = directory.resolve(FILE_NAME);
-        if (!Files.exists(file) || Files.size(file) != PAYLOAD_BYTES + Integer.BYTES) {
+        ByteBuffer stored = ByteBuffer.wrap(DataDirectories.readIfIntact(directory.resolve(FILE_NAME)));
+        if (stored.limit() != PAYLOAD_BYTES + Integer.BYTES) {
             return null;
         }
-        ByteBuffer stored = ByteBuffer.wrap(Files.readAllBytes(file));
         Content content = new Content(stored.getLong(0), stored.getLong(Long.BYTES));
         return content.encode().equals(stored) ? content : null;
     }

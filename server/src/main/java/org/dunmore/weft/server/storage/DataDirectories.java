@@ -66,6 +66,18 @@ public final class DataDirectories {
         }
     }
 
+    /** Returns no bytes for a file that is missing or has an unreadable sector. */
+    static byte[] readIfIntact(Path file) throws IOException {
+        try {
+            return Files.notExists(file) ? new byte[0] : Files.readAllBytes(file);
+        } catch (IOException e) {
+            if (new StorageException("cannot read " + file, e).isDamage()) {
+                return new byte[0];
+            }
+            throw e;
+        }
+    }
+
     static List<Path> listDatabaseFiles(Path directory) throws IOException {
         return listEntries(directory).stream()
                 .filter(file -> DataFile.belongsToDatabase(String.valueOf(file.getFileName())))

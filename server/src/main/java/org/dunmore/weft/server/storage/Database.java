@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.storage;
 
+import org.dunmore.weft.core.serverlog.LogRepair;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -293,6 +294,42 @@ public final class Database implements AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
+    /** Repairs all files from the mirror, and verifies them. If damage remains, it requests a rebuild and throws. Blocks. */
+    public void repairAndVerifyFiles() {
+        purgeLock.lock();
+        try {
+            requireOpenHandle();
+            repairFiles();
+            verifyChecksums();
+        } catch (IOException e) {
+            throw requestRebuildIfDamaged(new StorageException("cannot repair " + directory, e));
+        } catch (StorageException e) {
+            throw requestRebuildIfDamaged(e);
+        } finally {
+            purgeLock.unlock();
+        }
+    }
+
+    private void requireOpenHandle() throws IOException {
+        if (!rocks.isOwningHandle()) {
+            throw new IOException("the database is closed");
+        }
+    }
+
+    private void repairFiles() throws IOException {
+        for (String name : mirror.listNames()) {
+            repairFile(name, () -> !closing);
+        }
+    }
+
+    private StorageException requestRebuildIfDamaged(StorageException failure) {
+        if (failure.isDamage()) {
+            DamageMarker.createFile(directory, failure);
+            unrepairedDamage.complete(failure);
+        }
+        return failure;
+    }
+
     /** Creates a consistent copy, mostly of hard links, in a new subdirectory, and returns it. Deletes abandoned ones. */
     public synchronized Path createCheckpoint() {
         Path target = checkpoints.allocatePath();
@@ -317,13 +354,9 @@ public final class Database implements AutoCloseable {
                 CompactRangeOptions compaction = new CompactRangeOptions()
                         .setExclusiveManualCompaction(false)
                         .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce)) {
-            if (!rocks.isOwningHandle()) {
-                throw new IOException("the database is closed");
-            }
+            requireOpenHandle();
             // A compaction that meets damage stops all writes.
-            for (String name : mirror.listNames()) {
-                repairFile(name, () -> !closing);
-            }
+            repairFiles();
             long dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size")
                     + rocks.getLongProperty("rocksdb.live-blob-file-size")
                     + valueLog.getTotalBytes();
@@ -411,7 +444,7 @@ public final class Database implements AutoCloseable {
 
     /** Like {@link #readAllRows}, and also verifies the blocks that hold no current row. */
     void verifyChecksums() {
-        readAllRows(() -> true);
+        readAllRows(() -> !closing);
         try {
             rocks.verifyChecksum();
         } catch (RocksDBException e) {
@@ -582,9 +615,7 @@ public final class Database implements AutoCloseable {
             throw failure;
         }
         if (wasLastAttempt) {
-            DamageMarker.createFile(directory, failure);
-            unrepairedDamage.complete(failure);
-            throw failure;
+            throw requestRebuildIfDamaged(failure);
         }
         return !scrubber.repairDamage(failure);
     }
@@ -693,16 +724,18 @@ public final class Database implements AutoCloseable {
 
     /** The loss is durable before the marker changes, and the marker before the version, so a crash here hides nothing. */
     private void prepareForWrites(int version, @Nullable String damage) {
-        if (damage != null) {
-            reportDamage(new DamageReport(
-                    System.currentTimeMillis(),
-                    DamageReport.Outcome.DAMAGED,
-                    "the database",
-                    "is incomplete, because " + damage + ". The server fetches what other servers hold"));
-        }
         boolean isBackup = isBackup(version);
         applyWrites(store -> {
             (mayLackWrites ? Lineage.createLineage() : new Lineage(lineageId, true)).writeTo(store);
+            if (damage != null) {
+                LogRepair.withholdAllRows(store);
+                reportDamage(new DamageReport(
+                        System.currentTimeMillis(),
+                        DamageReport.Outcome.DAMAGED,
+                        "the database",
+                        "is incomplete, because " + damage + ". The server fetches what other servers hold"
+                                + DiskRepair.describeWithheldRows(store)));
+            }
             if (damage != null || isBackup) {
                 DataLoss.Cause cause = damage != null ? DataLoss.Cause.DAMAGED_LOG : DataLoss.Cause.RESTORED_BACKUP;
                 new DataLoss(cause, System.currentTimeMillis()).writeTo(store);

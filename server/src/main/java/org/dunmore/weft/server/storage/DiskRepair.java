@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.storage;
 
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.store.KeyValueStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -43,7 +45,7 @@ public final class DiskRepair {
      * Returns a directory whose database has all readable rows of that in {@code directory}: that directory if it is intact
      * or has no data, and otherwise {@code scratchDirectory}. Changes no file in {@code directory}.
      */
-    public static Path locateReadableRows(Path directory, Path scratchDirectory) throws IOException {
+    public static Path locateReadableRows(Path directory, Path scratchDirectory, ServerIdentity identity) throws IOException {
         if (!Files.isDirectory(directory)
                 || (DataFile.listAllNames(directory).isEmpty()
                         && Files.notExists(directory.resolve(Mirror.DIRECTORY_NAME)))) {
@@ -54,9 +56,24 @@ public final class DiskRepair {
             return directory;
         } catch (ConfigException | StorageException e) {
             LOG.warn("reading the intact parts of {}: {}", directory, e.getMessage());
-            RowSalvage.copyRows(directory, scratchDirectory);
+            RowSalvage.copyRows(directory, scratchDirectory, identity);
             return scratchDirectory;
         }
+    }
+
+    /** Returns whether the server has found damage that it repairs by a reload. */
+    public static boolean isRepairPending(Path directory) {
+        return DamageMarker.isPresent(directory);
+    }
+
+    /** Returns a sentence for the operator, with a leading separator, or "" if {@code store} withholds no row. */
+    public static String describeWithheldRows(KeyValueStore store) {
+        int rowCount = store.listKeys(Table.WITHHELD_ROWS.createKey()).size();
+        return rowCount == 0
+                ? ""
+                : ". " + rowCount + " rows of accounts, logins, tokens, aliases and the room directory may be outdated, and are"
+                        + " withheld until a replica returns them. Without one, run \"weft user reset-password\" for each locked"
+                        + " account, or \"weft accept-withheld-rows\"";
     }
 
     /** Returns the directory for a database that, once published, replaces the one in {@code directory}. */
@@ -90,11 +107,12 @@ public final class DiskRepair {
         }
     }
 
-    /** Applies {@link SalvagedEvents#salvageEvents} to two databases. */
+    /** Applies {@link SalvagedEvents#salvageEvents} to two databases, and copies the receipts. */
     public static long salvageEvents(Database source, Database target, ServerIdentity identity) {
         OverlayStore store = new OverlayStore(target);
         long eventCount = SalvagedEvents.salvageEvents(
                 new OverlayStore(source), store, identity, System.currentTimeMillis(), store::commitWritesIfLarge);
+        StoreRebuild.salvageReceipts(new OverlayStore(source), store);
         store.commitWrites();
         return eventCount;
     }

@@ -62,7 +62,7 @@ final class LogFileCheck {
     /** Returns the name of the manifest, or null unless CURRENT is intact and that file exists. */
     static @Nullable String findCurrentName(Path directory) throws IOException {
         Path current = directory.resolve("CURRENT");
-        String content = Files.notExists(current) ? "" : Files.readString(current, StandardCharsets.ISO_8859_1);
+        String content = new String(DataDirectories.readIfIntact(current), StandardCharsets.ISO_8859_1);
         String name = content.strip();
         return content.equals(name + "\n")
                         && DataFile.MANIFEST.matchesName(name)

@@ -32,6 +32,11 @@ final class LogFileReader {
     }
 
     static void readRows(byte[] file, Consumer<RowVersion> visitor) {
+        readRecords(file, batch -> parseBatch(batch).forEach(visitor));
+    }
+
+    /** Visits the batches of a write-ahead log, or the edits of a manifest. */
+    static void readRecords(byte[] file, Consumer<byte[]> visitor) {
         ByteWriter batch = new ByteWriter();
         boolean hasStart = false;
         for (LogFileCheck.Fragment fragment : LogFileCheck.listValidFragments(file)) {
@@ -43,7 +48,7 @@ final class LogFileReader {
             }
             batch.writeBytes(file, fragment.offset(), fragment.length());
             if (hasStart && (fragment.type() == FULL || fragment.type() == LAST)) {
-                parseBatch(batch.toByteArray()).forEach(visitor);
+                visitor.accept(batch.toByteArray());
                 hasStart = false;
             }
         }

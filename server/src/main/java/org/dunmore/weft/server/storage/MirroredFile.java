@@ -207,8 +207,11 @@ final class MirroredFile {
             long pageIndex = firstPageIndex + start / PAGE_BYTES;
             int length = (int) Math.min(PAGE_BYTES, size - start) - Integer.BYTES;
             int offset = start / PAGE_BYTES * PAYLOAD_BYTES;
-            boolean hasContent = offset + length <= contentLength;
-            if (start >= pagesLength || !isValidPage(pageIndex, pages, start, length)) {
+            // One unreadable sector fails the read of its whole chunk.
+            boolean hasContent = offset + length <= contentLength
+                    || readPage(original, pageIndex * PAYLOAD_BYTES, content, offset, length);
+            boolean hasPage = start < pagesLength || readPage(copy, pageIndex * PAGE_BYTES, pages, start, length + Integer.BYTES);
+            if (!hasPage || !isValidPage(pageIndex, pages, start, length)) {
                 result.damagedCopyPageCount++;
                 if (repair && hasContent) {
                     byte[] page = Arrays.copyOfRange(content, offset, offset + length + Integer.BYTES);
@@ -242,6 +245,15 @@ final class MirroredFile {
         checksum.update(
                 new ByteWriter(12).writeInt(nameHash).writeLong(pageIndex).toByteArray());
         return checksum;
+    }
+
+    /** Returns whether {@code length} bytes were readable. */
+    private static boolean readPage(Path path, long fileOffset, byte[] buffer, int bufferOffset, int length)
+            throws IOException {
+        byte[] page = new byte[length];
+        int byteCount = readBytes(path, fileOffset, page);
+        System.arraycopy(page, 0, buffer, bufferOffset, byteCount);
+        return byteCount == length;
     }
 
     /** Returns the number of bytes read, which is 0 for a missing file or an unreadable sector. */

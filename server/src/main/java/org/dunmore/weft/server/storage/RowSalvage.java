@@ -1,5 +1,12 @@
 package org.dunmore.weft.server.storage;
 
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.serverlog.LogRepair;
+import java.security.SecureRandom;
+import org.dunmore.weft.core.store.KeyValueStore;
+import java.util.stream.Stream;
+import java.util.NavigableSet;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,7 +17,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.TreeSet;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -19,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the newest intact version of each row from the files of a damaged database, or from their mirror, without
- * opening it. It needs no manifest, and changes no file.
+ * opening it, and determines which keys the unreadable writes can have had. It changes no file.
  */
 final class RowSalvage {
-    /** Under this prefix, which no {@link Table} has, the target keeps the sequence number of each key. */
-    private static final int SEQUENCE_PREFIX = 0xFE;
+    /** Under this prefix, which no {@link Table} has, the target keeps the {@link Provenance} of each key. */
+    private static final int PROVENANCE_PREFIX = 0xFE;
 
     private static final int BLOB_FILE_HEADER_BYTES = 30;
     private static final int BLOB_HEADER_BYTES = 32;
@@ -34,51 +40,126 @@ final class RowSalvage {
 
     private final Mirror files;
     private final OverlayStore target;
+    private final List<WriteRange> lostRanges = new ArrayList<>();
+    private long lastSequenceNumber;
+
+    /** {@code reliable} is false if the value is unreadable, or is from a file that the manifest does not list. */
+    private record Provenance(long sequenceNumber, boolean reliable) {
+        static Provenance readFrom(KeyValueStore store, byte[] key) {
+            byte[] value = store.get(createProvenanceKey(key));
+            return value == null
+                    ? new Provenance(-1, true)
+                    : new Provenance(ByteReader.getLong(value, 0), value[Long.BYTES] != 0);
+        }
+
+        void writeTo(KeyValueStore store, byte[] key) {
+            store.put(
+                    createProvenanceKey(key),
+                    new ByteWriter().writeLong(sequenceNumber).writeBoolean(reliable).toByteArray());
+        }
+    }
 
     private RowSalvage(Mirror files, OverlayStore target) {
         this.files = files;
         this.target = target;
     }
 
-    /** Creates a database in {@code targetDirectory}. */
-    static void copyRows(Path directory, Path targetDirectory) throws IOException {
+    /** Creates a database in {@code targetDirectory}, applies {@link LogRepair} to it, and returns ranges that cover all unreadable writes. */
+    static List<WriteRange> copyRows(Path directory, Path targetDirectory, ServerIdentity identity) throws IOException {
         try (Database target = Database.openForBuilding(targetDirectory)) {
             RowSalvage salvage = new RowSalvage(new Mirror(directory, _ -> {}), new OverlayStore(target));
-            Set<String> names = new TreeSet<>(DataFile.NAME_ORDER);
+            NavigableSet<String> names = new TreeSet<>(DataFile.NAME_ORDER);
             names.addAll(DataFile.listAllNames(directory));
             names.addAll(salvage.files.listUsableNames());
-            for (String name : names) {
-                salvage.copyFile(name);
-            }
+            salvage.copyFiles(names, LogFileCheck.findCurrentName(directory), CommitMarker.readContent(directory));
+            salvage.repairReplicatedRows(identity);
             salvage.target.commitWrites();
+            return salvage.lostRanges;
         } catch (UncheckedIOException e) {
             throw new IOException(e.getMessage(), e);
         }
     }
 
-    private void copyFile(String name) {
+    /** Returns whether the row {@code key} of the {@code salvaged} store, or its absence, may be outdated. */
+    static boolean isUncertain(KeyValueStore salvaged, List<WriteRange> lostRanges, byte[] key) {
+        Provenance provenance = Provenance.readFrom(salvaged, key);
+        return !provenance.reliable
+                || lostRanges.stream().anyMatch(range -> range.mayReplaceRow(key, provenance.sequenceNumber));
+    }
+
+    private void repairReplicatedRows(ServerIdentity identity) {
+        List<byte[]> writtenKeys = Stream.of(Table.values())
+                .filter(table -> table.getKind() == Table.Kind.REPLICATED)
+                .flatMap(table -> target.listKeys(createProvenanceKey(table.createKey())).stream())
+                .map(key -> Arrays.copyOfRange(key, 1, key.length))
+                .toList();
+        new LogRepair(target, identity.signingKey(), key -> isUncertain(target, lostRanges, key), new SecureRandom().nextLong())
+                .repairRows(writtenKeys);
+    }
+
+    private static byte[] createProvenanceKey(byte[] key) {
+        return new ByteWriter().writeByte(PROVENANCE_PREFIX).writeBytes(key).toByteArray();
+    }
+
+    private void copyFiles(
+            NavigableSet<String> names, @Nullable String currentName, CommitMarker.@Nullable Content confirmed) {
+        ManifestReader manifest = ManifestReader.parseFile(
+                Stream.concat(Stream.ofNullable(currentName), names.descendingSet().stream())
+                        .filter(DataFile.MANIFEST::matchesName)
+                        .findFirst()
+                        .map(this::readFile)
+                        .orElse(new byte[0]));
+        manifest.getTableRanges()
+                .forEach((name, range) -> lostRanges.addAll(
+                        TableFileReader.readRows(readFile(name), range, row -> copyIfNewest(row, true))));
+        lastSequenceNumber = manifest.getFlushedSequenceNumber();
+        names.stream()
+                .filter(DataFile.LOG::matchesName)
+                .forEach(name -> LogFileReader.readRows(readFile(name), this::copyLoggedRow));
+        if (confirmed == null || confirmed.sequenceNumber() > lastSequenceNumber) {
+            lostRanges.add(WriteRange.coverAllKeys(Long.MAX_VALUE));
+        }
+        names.stream().filter(name -> !manifest.getTableRanges().containsKey(name)).forEach(this::copyUnlistedFile);
+    }
+
+    /** Sequence numbers are consecutive, so a gap shows lost writes, whether a log or an unlisted table held them. */
+    private void copyLoggedRow(RowVersion row) {
+        if (row.sequenceNumber() > lastSequenceNumber + 1) {
+            lostRanges.add(WriteRange.coverAllKeys(row.sequenceNumber() - 1));
+        }
+        if (row.sequenceNumber() > lastSequenceNumber) {
+            lastSequenceNumber = row.sequenceNumber();
+            copyIfNewest(row, true);
+        }
+    }
+
+    private void copyUnlistedFile(String name) {
         switch (requireNonNull(DataFile.findKind(name))) {
-            case TABLE -> TableFileReader.readRows(readRange(name, 0, Integer.MAX_VALUE), this::copyIfNewest);
-            case LOG -> LogFileReader.readRows(readRange(name, 0, Integer.MAX_VALUE), this::copyIfNewest);
+            case TABLE ->
+                TableFileReader.readRows(readFile(name), WriteRange.coverAllKeys(Long.MAX_VALUE), this::copyIfUncertain);
+            case LOG -> LogFileReader.readRows(readFile(name), this::copyIfUncertain);
             case BLOB -> copyEventBlobs(name);
             case VALUES, MANIFEST -> {}
         }
     }
 
-    /** A row whose newest value is unreadable is absent, so that no older one takes its place. */
-    private void copyIfNewest(RowVersion row) {
-        byte[] sequenceKey = new ByteWriter()
-                .writeByte(SEQUENCE_PREFIX)
-                .writeBytes(row.key())
-                .toByteArray();
-        byte[] known = target.get(sequenceKey);
+    /** An obsolete file can hold a row whose deletion a compaction has dropped, so it only substitutes for lost writes. */
+    private void copyIfUncertain(RowVersion row) {
+        if (isUncertain(target, lostRanges, row.key())) {
+            copyIfNewest(row, false);
+        }
+    }
+
+    /** A row whose newest value is unreadable is absent, so that no older one replaces it. */
+    private void copyIfNewest(RowVersion row, boolean isLive) {
         if (row.key().length == 0
                 || Table.VALUE_FILES.containsKey(row.key())
-                || (known != null && ByteReader.getLong(known, 0) > row.sequenceNumber())) {
+                || Provenance.readFrom(target, row.key()).sequenceNumber > row.sequenceNumber()) {
             return;
         }
-        target.put(sequenceKey, new ByteWriter().writeLong(row.sequenceNumber()).toByteArray());
         byte[] value = readValue(row);
+        new Provenance(row.sequenceNumber(), isLive && (value != null || row.type() == RowVersion.DELETION))
+                .writeTo(target, row.key());
         if (value == null) {
             target.delete(row.key());
         } else {
@@ -112,7 +193,7 @@ final class RowSalvage {
         for (RowVersion blob = readBlob(name, offset); blob != null; blob = readBlob(name, offset)) {
             byte[] key = blob.key();
             if (blob.type() == RowVersion.VALUE && EVENT_TABLES.stream().anyMatch(table -> table.containsKey(key))) {
-                copyIfNewest(blob);
+                copyIfUncertain(blob);
             }
             offset += BLOB_HEADER_BYTES + key.length + blob.value().length;
         }
@@ -137,6 +218,10 @@ final class RowSalvage {
                 -1,
                 isIntact ? RowVersion.VALUE : RowVersion.DELETION,
                 Arrays.copyOfRange(content, keyLength, length));
+    }
+
+    private byte[] readFile(String name) {
+        return readRange(name, 0, Integer.MAX_VALUE);
     }
 
     private byte[] readRange(String name, long offset, int maxLength) {

@@ -32,10 +32,11 @@ final class StoreRebuild {
     static void rebuildStore(Path directory, ServerIdentity identity, StorageException damage) throws IOException {
         try (PartialOutput rows = new PartialOutput(directory.resolve("rows"));
                 PartialOutput staging = stageDatabase(directory)) {
-            RowSalvage.copyRows(directory, rows.getDirectory());
+            RowSalvage.copyRows(directory, rows.getDirectory(), identity);
             try (Database source = Database.openForSalvage(rows.getDirectory());
                     Database target = Database.openForBuilding(staging.getDirectory())) {
-                fillStore(new OverlayStore(source), new OverlayStore(target), identity, damage);
+                copyTables(new OverlayStore(source), new OverlayStore(target));
+                copyEvents(new OverlayStore(source), new OverlayStore(target), identity, damage);
             }
             staging.publishDirectory();
         }
@@ -76,8 +77,20 @@ final class StoreRebuild {
         DataDirectories.deleteDirectory(directory.resolve(REPLACED_NAME));
     }
 
-    private static void fillStore(
-            KeyValueStore source, OverlayStore target, ServerIdentity identity, StorageException damage) {
+    /** Copies the receipts of {@code source} to {@link Table#SALVAGED_RECEIPTS}, because their positions become invalid. */
+    static void salvageReceipts(KeyValueStore source, OverlayStore target) {
+        // A receipt that still awaits its event is overwritten by a later one with its key.
+        for (Table table : List.of(Table.SALVAGED_RECEIPTS, Table.RECEIPTS)) {
+            source.scanPrefix(table.createKey(), (key, value) -> {
+                target.put(Table.SALVAGED_RECEIPTS.startKey().writeBytes(key, 1, key.length - 1).toByteArray(), value);
+                target.commitWritesIfLarge();
+                return true;
+            });
+        }
+    }
+
+    private static void copyTables(
+            KeyValueStore source, OverlayStore target) {
         for (Table table : Table.values()) {
             if (table.getKind() != Table.Kind.DERIVED) {
                 source.scanPrefix(table.createKey(), (key, value) -> {
@@ -87,6 +100,12 @@ final class StoreRebuild {
                 });
             }
         }
+        salvageReceipts(source, target);
+        target.commitWrites();
+    }
+
+    private static void copyEvents(
+            KeyValueStore source, OverlayStore target, ServerIdentity identity, StorageException damage) {
         long now = System.currentTimeMillis();
         long eventCount = SalvagedEvents.salvageEvents(source, target, identity, now, target::commitWritesIfLarge);
         new DataLoss(DataLoss.Cause.DAMAGED_STORE, now).writeTo(target);
@@ -97,8 +116,7 @@ final class StoreRebuild {
                         "was rebuilt from its readable rows and " + eventCount
                                 + " events, after damage that its mirror could not repair ("
                                 + requireNonNull(damage.getCause()).getMessage()
-                                + "). Old passwords, logins and deactivated accounts may work again until another server returns their changes;"
-                                + " repeat each recent logout, password change, suspension and deactivation that has not returned")
+                                + ")" + DiskRepair.describeWithheldRows(target))
                 .writeTo(target);
         target.commitWrites();
     }

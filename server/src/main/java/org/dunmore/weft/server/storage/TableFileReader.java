@@ -50,8 +50,11 @@ final class TableFileReader {
         numbers = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** A block is intact if it agrees on the salt with the footer or with another block. */
-    static void readRows(byte[] file, Consumer<RowVersion> visitor) {
+    /**
+     * Visits the rows of the intact blocks, and returns the parts of {@code tableRange} that the other blocks held. A block is
+     * intact if it agrees on the salt with the footer or with another block.
+     */
+    static List<WriteRange> readRows(byte[] file, WriteRange tableRange, Consumer<RowVersion> visitor) {
         TableFileReader reader = new TableFileReader(file);
         Integer footerSalt =
                 file.length < FOOTER_SALT_DISTANCE ? null : reader.numbers.getInt(file.length - FOOTER_SALT_DISTANCE);
@@ -62,11 +65,23 @@ final class TableFileReader {
                                 .mapToInt(block -> block.endOffset - block.startOffset)
                                 .sum()))
                         .orElse(List.of());
+        List<WriteRange> lostRanges = new ArrayList<>();
+        byte[] nextKey = tableRange.startKey();
+        int nextOffset = 0;
         for (Block block : intactBlocks) {
             List<RowVersion> rows = new ArrayList<>();
             reader.parseBlock(block.startOffset, file[block.endOffset - TRAILER_BYTES], rows);
             rows.forEach(visitor);
+            if (block.startOffset != nextOffset) {
+                lostRanges.add(new WriteRange(nextKey, rows.getFirst().key(), tableRange.maxSequenceNumber()));
+            }
+            nextKey = WriteRange.getSuccessor(rows.getLast().key());
+            nextOffset = block.endOffset;
         }
+        if (Arrays.compareUnsigned(nextKey, tableRange.endKey()) < 0) {
+            lostRanges.add(new WriteRange(nextKey, tableRange.endKey(), tableRange.maxSequenceNumber()));
+        }
+        return lostRanges;
     }
 
     /** A damaged block can parse with a wrong length, so the search skips only a block whose salt has occurred before. */

@@ -702,6 +702,16 @@ class MediaTest extends FederationFixture {
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
     }
 
+    @Test
+    void backupOmitsAndNamesADamagedUpload() throws Exception {
+        String uri = uploadFile(alice, CONTENT);
+        damageFile(listFiles("north").getFirst(), 600_000);
+        uploadFile(alice, new byte[100]);
+
+        assertThat(runOn("north", "backup", directory.resolve("backup")))
+                .contains("uploaded files: 1", "or damaged", uri.substring(uri.lastIndexOf('/') + 1));
+    }
+
     /** Deletes the data of {@code serverName} apart from its media. */
     private void deleteDatabase(String serverName) throws IOException {
         Path media = Files.move(getMediaDirectory(serverName), directory.resolve("kept-media"));

@@ -18,7 +18,7 @@ import org.dunmore.weft.core.store.Table;
 
 /** Random writes that fill every kind of {@link DataFile}, and the rows that they must leave. */
 final class RandomRows {
-    private static final int KEY_COUNT = 3000;
+    static final int KEY_COUNT = 3000;
     private static final SigningKey KEY = SigningKey.generate();
     static final ServerIdentity IDENTITY =
             new ServerIdentity(new CertificateAuthority(KEY).issueCertificate("north", KEY.getPublicKey(), 1), KEY);

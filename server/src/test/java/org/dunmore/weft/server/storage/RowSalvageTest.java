@@ -1,5 +1,8 @@
 package org.dunmore.weft.server.storage;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -27,6 +30,7 @@ class RowSalvageTest {
     private final Random random = new Random(2);
     private final RandomRows rows = new RandomRows(random);
     private Path directory;
+    private Set<Integer> uncertainKeys = Set.of();
 
     @BeforeEach
     void fillDatabase() throws IOException {
@@ -74,6 +78,40 @@ class RowSalvageTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void everyWrongRowIsUncertain(FileFault fault) throws IOException {
+        for (String name : DataFile.listAllNames(directory)) {
+            Path damaged = root.resolve("damaged");
+            DataDirectories.copyFiles(directory, damaged);
+            fault.damageFile(damaged.resolve(name), random);
+            List<Integer> wrongKeys = listWrongKeys(salvageRows(damaged));
+            assertThat(wrongKeys).as(name).allMatch(uncertainKeys::contains);
+            if (fault == FileFault.BIT_FLIP && Mirror.isBulkFile(name)) {
+                assertThat(uncertainKeys).as(name).hasSizeLessThan(2 * MAX_ROWS_PER_SECTOR);
+            }
+            DataDirectories.deleteDirectory(damaged);
+        }
+    }
+
+    /** A full compaction drops deletions, and sets all sequence numbers to 0. */
+    @Test
+    void obsoleteFilesReturnNoDeletedRow() throws IOException {
+        Path earlier = root.resolve("earlier");
+        DataDirectories.copyFiles(directory, earlier);
+        try (Database database = new Database(directory)) {
+            rows.writeBatches(database);
+            database.purgeDeletedData();
+        }
+        for (String name : DataFile.listAllNames(earlier)) {
+            if (Files.notExists(directory.resolve(name))) {
+                DataDirectories.copyFile(earlier.resolve(name), directory);
+            }
+        }
+        assertThat(listWrongKeys(salvageRows(directory))).isEmpty();
+        assertThat(uncertainKeys).isEmpty();
+    }
+
     @Test
     void unreadableValueIsNotReplacedByAnOlderOne() throws IOException {
         FileFault.deleteMirror(directory);
@@ -93,8 +131,12 @@ class RowSalvageTest {
     private Map<Integer, ByteBuffer> salvageRows(Path source) throws IOException {
         Path target = root.resolve("salvaged");
         DataDirectories.deleteDirectory(target);
-        RowSalvage.copyRows(source, target);
+        List<WriteRange> lostRanges = RowSalvage.copyRows(source, target, RandomRows.IDENTITY);
         try (Database database = Database.openForSalvage(target)) {
+            OverlayStore store = new OverlayStore(database);
+            uncertainKeys = IntStream.range(0, RandomRows.KEY_COUNT)
+                    .filter(index -> RowSalvage.isUncertain(store, lostRanges, RandomRows.createKey(index)))
+                    .boxed().collect(Collectors.toSet());
             return RandomRows.readRows(database, true);
         }
     }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.storage;
 
+import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +26,31 @@ public final class StoredRows {
             }
             database.writeBatch(writes, true);
         }
+    }
+
+    /** Deletes the mirror, and damages each block of the newest table file that has a row of {@code tables}. */
+    public static void damageNewestBlocks(Path directory, List<Table> tables) throws IOException {
+        Path file = DataFile.TABLE.listFiles(directory).getLast();
+        byte[] content = Files.readAllBytes(file);
+        int rowCount = countReadableRows(content, tables);
+        for (int offset = 0; rowCount > 0; offset += 64) {
+            content[offset] ^= 1;
+            int remainingCount = countReadableRows(content, tables);
+            if (remainingCount == rowCount) {
+                content[offset] ^= 1;
+            }
+            rowCount = remainingCount;
+        }
+        Files.write(file, content);
+        // A running server may be adding files to its mirror.
+        DataDirectories.deleteDirectory(Files.move(directory.resolve(Mirror.DIRECTORY_NAME), directory.resolve("deleted")));
+    }
+
+    private static int countReadableRows(byte[] tableFile, List<Table> tables) {
+        List<byte[]> keys = new ArrayList<>();
+        TableFileReader.readRows(tableFile, WriteRange.coverAllKeys(0), row -> keys.add(row.key()));
+        keys.removeIf(key -> tables.stream().noneMatch(table -> table.containsKey(key)));
+        return keys.size();
     }
 
     /** Replaces text in uncompressed rows. Both texts must have the same length. */

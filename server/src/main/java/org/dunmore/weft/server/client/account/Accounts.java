@@ -58,6 +58,9 @@ public final class Accounts {
         accounts = new JsonTable(context.store(), Table.ACCOUNTS);
         hasher = new PasswordHasher(context.eventLoop());
         unverifiedAccounts = new UnverifiedAccounts(context);
+        accounts.addSubstitutes(
+                context.gateway().getReplicatedStore(),
+                (key, account) -> account.put("user_id", key[0]).put(AccountMerge.LOCKED, true));
         accounts.forEach(this::cacheAccount);
         accounts.setResolver(context.gateway().getReplicatedStore(), AccountMerge::mergeAccounts);
         accounts.addReturnListener(context.gateway().getReplicatedStore(), key -> handleReturnedAccount(key[0]));
@@ -203,6 +206,11 @@ public final class Accounts {
 
     public boolean hasUser(String userId) {
         return statesByUser.containsKey(userId);
+    }
+
+    /** Returns whether a replica may hold a password of {@code userId} that this disk has lost with its account. */
+    boolean isAbsentOrWithheld(String userId) {
+        return !hasUser(userId) || accounts.isWithheld(context.gateway().getReplicatedStore(), userId);
     }
 
     public static boolean hasValidLocalpart(String userId) {

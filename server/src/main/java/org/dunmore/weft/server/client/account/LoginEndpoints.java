@@ -117,7 +117,7 @@ public final class LoginEndpoints {
         return verifyPassword(addressId, userId, listLoginLimits(addressId, userId, device.deviceId()), body)
                 .thenApply(matches -> {
                     if (!matches
-                            && !accounts.hasUser(userId)
+                            && accounts.isAbsentOrWithheld(userId)
                             && context.gateway().getRecovery().isLossSuspected()
                             && context.gateway().getServerLog().mayLackRows()) {
                         throw ClientErrors.createCatchingUpError("accounts", "retry later");

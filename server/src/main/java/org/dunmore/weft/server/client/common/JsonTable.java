@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.common;
 
+import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,6 +69,17 @@ public final class JsonTable {
     /** Registers a callback for the key of each row that the server log has changed or deleted. */
     public void addReturnListener(ReplicatedStore log, Consumer<String[]> listener) {
         log.addListener(table, key -> listener.accept(decodeKey(key)));
+    }
+
+    /** See {@link org.dunmore.weft.core.serverlog.WithheldRows#addSubstitutes}. A destroyed value is passed as an empty object. */
+    public void addSubstitutes(ReplicatedStore log, BiFunction<String[], ObjectNode, ObjectNode> factory) {
+        log.getWithheldRows().addSubstitutes(table, (key, value) -> JsonFields.serializeValue(
+                factory.apply(decodeKey(key), value == null ? JsonFields.createObject() : decodeValue(value))));
+    }
+
+    /** Returns whether the row may be outdated after damage, so that the table has a substitute or nothing. */
+    public boolean isWithheld(ReplicatedStore log, String... key) {
+        return log.getWithheldRows().containsKey(encodeKey(key));
     }
 
     /** Lets a deletion win over a concurrent value, and {@code merger} decide between two values. */

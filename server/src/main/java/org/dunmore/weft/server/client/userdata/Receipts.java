@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.userdata;
 
+import org.dunmore.weft.core.store.KeyValueStore;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,16 +51,17 @@ public final class Receipts {
     private static final int MAX_RECEIPTS_PER_USER = 1024;
 
     /** The first string in the key of an archived receipt. That of another receipt is a room ID. */
-    private static final String ARCHIVE_PREFIX = "archive";
+    static final String ARCHIVE_PREFIX = "archive";
 
     /** The first string in the key of the positions that a fully-read marker has covered. */
-    private static final String FULLY_READ_PREFIX = "fully_read";
+    static final String FULLY_READ_PREFIX = "fully_read";
 
     private final TimeSource time;
     private final RoomAccess rooms;
     private final AccountData accountData;
     private final Counter stream;
     private final Consumer<Room> changeListener;
+    private final KeyValueStore store;
     private final JsonTable storedReceipts;
     private final Function<Room, RoomView> views;
     private final Map<RoomId, RoomReceipts> receiptsByRoom = new LruMap<>(MAX_CACHED_ROOMS);
@@ -77,6 +79,7 @@ public final class Receipts {
         this.stream = stream;
         this.views = views;
         this.changeListener = changeListener;
+        store = context.store();
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
     }
 
@@ -194,7 +197,6 @@ public final class Receipts {
             StoredEvent event,
             @Nullable String threadId,
             boolean isArrivalOrder) {
-        String roomId = room.getId().toString();
         if (type.equals(AccountData.FULLY_READ_TYPE)) {
             moveFullyReadMarker(room, userId, event);
             return;
@@ -204,10 +206,29 @@ public final class Receipts {
             throw MatrixException.createInvalidParameterError(
                     "thread_id must be main or the ID of an event in the room");
         }
+        storeReceipt(room, userId, new Slot(type, threadId), threadRoot, event, isArrivalOrder, time.getWallMillis());
+    }
+
+    /** Returns false if the room still lacks the receipt's event or thread. */
+    private boolean importReceipt(Room room, ObjectNode json) {
+        Slot slot = new Slot(json.get("type").stringValue(), json.get("thread_id").stringValue(null));
+        Integer threadRoot = findThreadRoot(room, slot.threadId);
+        int position = room.findPosition(EventId.parse(json.get("event_id").stringValue()));
+        if (threadRoot == null || position < 0) {
+            return false;
+        }
+        storeReceipt(room, json.get("user_id").stringValue(), slot, threadRoot, room.getEvent(position), false, json.get("ts").longValue());
+        return true;
+    }
+
+    /** Does nothing if {@code event} covers no more than the receipt in {@code slot}. */
+    private void storeReceipt(
+            Room room, String userId, Slot slot, int threadRoot, StoredEvent event, boolean isArrivalOrder, long timestamp) {
+        String roomId = room.getId().toString();
         RoomReceipts receipts = getReceipts(room);
-        Receipt replaced = receipts.byUser.getOrDefault(userId, Map.of()).get(new Slot(type, threadId));
+        Receipt replaced = receipts.byUser.getOrDefault(userId, Map.of()).get(slot);
         if (replaced == null) {
-            replaced = findArchivedReceipt(room, userId, new Slot(type, threadId));
+            replaced = findArchivedReceipt(room, userId, slot);
         }
         ReadMarker oldMarker = replaced == null ? ReadMarker.createEmpty(threadRoot) : replaced.marker();
         ReadMarker marker = isArrivalOrder
@@ -215,7 +236,7 @@ public final class Receipts {
                 : oldMarker.advanceTo(views.apply(room), event.getPosition());
         if (!marker.equals(oldMarker)) {
             Receipt receipt = new Receipt(
-                    userId, type, threadId, event.getId(), marker, time.getWallMillis(), stream.incrementAndGet());
+                    userId, slot.type, slot.threadId, event.getId(), marker, timestamp, stream.incrementAndGet());
             Receipt expired = receipts.addReceipt(receipt);
             if (expired != null) {
                 storedReceipts.delete(expired.createKey(roomId));
@@ -271,14 +292,16 @@ public final class Receipts {
     }
 
     private RoomReceipts getReceipts(Room room) {
-        return receiptsByRoom.computeIfAbsent(room.getId(), roomId -> {
-            RoomReceipts receipts = new RoomReceipts();
+        RoomReceipts loaded = receiptsByRoom.computeIfAbsent(room.getId(), roomId -> {
+            RoomReceipts receipts = new RoomReceipts(new SalvagedReceipts(store, roomId));
             storedReceipts.list(roomId.toString()).stream()
                     .flatMap(json -> Stream.ofNullable(Receipt.fromJson(room, json)))
                     .sorted(Comparator.comparingLong(Receipt::streamPosition))
                     .forEach(receipts::addReceipt);
             return receipts;
         });
+        loaded.salvaged.importReceipts(room.getLength(), json -> importReceipt(room, json));
+        return loaded;
     }
 
     /** Returns the {@link ReadMarker#threadRoot} of {@code threadId}, or null if that names no event of the room. */
@@ -302,6 +325,11 @@ public final class Receipts {
         final SequencedSet<Receipt> ordered = new LinkedHashSet<>();
 
         final Map<String, Map<Slot, Receipt>> byUser = new HashMap<>();
+        final SalvagedReceipts salvaged;
+
+        RoomReceipts(SalvagedReceipts salvaged) {
+            this.salvaged = salvaged;
+        }
 
         /** Returns the receipt that was removed to stay within the user's limit, if any. */
         @Nullable

@@ -1,0 +1,129 @@
+#!/usr/bin/env bash
+# Rebuilds a database on an ext4 image, in its own mount and network namespaces, with a full disk, read errors, kills and
+# power losses. strace injects the errors and the kills. No message, login or logout may be lost.
+# CRASH_STRIDE=1 crashes at every sync and every rename, which takes several minutes.
+set -euo pipefail
+[[ ${1-} == unshared ]] || exec unshare --mount --net "$0" unshared
+cd "$(dirname "$(readlink -f "$0")")/.."
+# shellcheck source=scripts/test-functions.sh
+source scripts/test-functions.sh
+weft=$(scripts/build.sh)/weft
+directory=$(mktemp -d -t weft-rebuild-XXXXXX)
+trap '(($? == 0)) || tail -n 40 server.log; stop_jobs; umount -l "$directory/disk"; rm -rf "$directory"' EXIT
+cd "$directory"
+ip link set lo up
+url=http://127.0.0.1:8008
+
+# Without a periodic journal commit, only synced changes reach the image.
+mount_disk() {
+  mount -o loop,commit=600 disk.img disk
+}
+
+is_listening() {
+  curl -sf --noproxy '*' --max-time 1 -o /dev/null $url/_matrix/client/versions
+}
+
+is_listening_or_ended() {
+  ! kill -0 "$server_pid" 2>/dev/null || is_listening
+}
+
+# The arguments are options of strace.
+start_server() {
+  ${1:+strace --daemonize --follow-forks --output=strace.log} "$@" "$weft" server --config weft.toml >>server.log 2>&1 &
+  server_pid=$!
+  wait_until is_listening_or_ended 2>/dev/null
+}
+
+list_messages() {
+  call_matrix $url "$token" GET "/rooms/$room/messages?dir=f&limit=1000" | jq -ec '.chunk[] | [.event_id, .content]'
+}
+
+check_data() {
+  list_messages | cmp -s - expected || fail_test "the messages differ"
+  ! call_matrix $url "$revoked_token" GET /account/whoami &>/dev/null || fail_test "a revoked token works"
+  stop_jobs
+  [[ -z $(find data/ -path '*.partial-*' -type f -size +1) ]] || fail_test "temporary files remain"
+}
+
+reset_data() {
+  rm -rf disk/data
+  cp -a saved disk/data
+  : >server.log
+}
+
+# Damage that needs a rebuild, and destroys no row.
+prepare_rebuild() {
+  reset_data
+  rm -r data/mirror data/CURRENT
+  sync --file-system disk
+}
+
+mkdir disk
+mkfs.ext4 -q -m 0 disk.img 400M >/dev/null
+mount_disk
+mkdir disk/data
+ln -s disk/data data
+"$weft" federation create
+"$weft" init camp --federation-listen 127.0.0.1:8448 --client-listen 127.0.0.1:8008
+"$weft" federation sign server.csr
+sed -i 's/^# rate_limit = true/rate_limit = false/' weft.toml
+start_server
+echo 'a long password' | "$weft" user add sender --password-stdin
+token=$(log_in $url sender 'a long password')
+revoked_token=$(log_in $url sender 'a long password')
+room=$(call_matrix $url "$token" POST /createRoom '{}' | jq -er .room_id)
+for index in {1..40}; do
+  call_matrix $url "$token" PUT "/rooms/$room/send/m.room.message/$index" \
+    "{\"msgtype\":\"m.text\",\"body\":\"$(head -c $((index * 300)) /dev/urandom | base64 -w0)\"}" >/dev/null
+  ((index != 30)) || "$weft" erase
+done
+call_matrix $url "$revoked_token" POST /logout '{}' >/dev/null
+list_messages >expected
+stop_jobs
+cp -a disk/data saved
+
+for free_kib in 0 300 1200; do
+  echo "A rebuild has $free_kib KiB of free space."
+  prepare_rebuild
+  fallocate -l 1G disk/filler 2>/dev/null || true
+  truncate -s "-${free_kib}K" disk/filler
+  sync --file-system disk
+  start_server
+  grep -q 'No space left' server.log || fail_test "the error does not name the lack of space"
+  stop_jobs
+  rm disk/filler
+  start_server
+  check_data
+done
+
+for pattern in '*.sst' '*.blob' '*.log' 'MANIFEST-*' CURRENT CONFIRMED IDENTITY '*.copy'; do
+  echo "Each read of $pattern fails."
+  reset_data
+  touch data/DAMAGED
+  mapfile -t path_options < <(find "$directory/disk/data" -name "$pattern" -printf '--trace-path=%p\n')
+  start_server --trace=read,pread64 --inject=read,pread64:error=EIO "${path_options[@]}"
+  grep -q INJECTED strace.log || fail_test "no read has failed"
+  check_data
+done
+
+for call in rename fsync fdatasync; do
+  for ((number = 1; ; number += ${CRASH_STRIDE:-9})); do
+    prepare_rebuild
+    start_server --trace="/^$call" --inject="/^$call:signal=KILL:when=$number"
+    if is_listening; then
+      ((number > 1)) || fail_test "the server was not killed"
+      stop_jobs
+      break
+    fi
+    echo "A kill, and a power loss, at $call number $number."
+    cp --sparse=always disk.img synced.img
+    start_server
+    check_data
+    umount disk
+    mv synced.img disk.img
+    mount_disk
+    start_server
+    check_data
+  done
+done
+echo "No fault lost data."
