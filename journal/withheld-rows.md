@@ -26,6 +26,7 @@ consecutive from the last flush to `CONFIRMED`, so each loss there leaves a gap.
 - A compaction into the last level drops deletions and zeroes sequence numbers. An obsolete table or its copy in the mirror therefore outranked the live rows. Unlisted files now supply only uncertain keys.
 - A current row whose index entry was destroyed got the lowest version, so an outdated replica undid an intact password change. It now gets a new version.
 - A read error in `CURRENT` or `CONFIRMED` failed the rebuild that it caused.
+- A page that stayed unreadable after its repair was repaired in an endless loop. It now causes a rebuild, which reads the copy.
 - One unreadable sector of a copy condemned all 16 pages of its chunk, which were then overwritten from a possibly damaged original.
 
 ## Limits

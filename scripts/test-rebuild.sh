@@ -7,11 +7,11 @@ set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
 # shellcheck source=scripts/test-functions.sh
 source scripts/test-functions.sh
+ip link set lo up
 weft=$(scripts/build.sh)/weft
 directory=$(mktemp -d -t weft-rebuild-XXXXXX)
 trap '(($? == 0)) || tail -n 40 server.log; stop_jobs; umount -l "$directory/disk"; rm -rf "$directory"' EXIT
 cd "$directory"
-ip link set lo up
 url=http://127.0.0.1:8008
 
 # Without a periodic journal commit, only synced changes reach the image.
@@ -100,7 +100,15 @@ for pattern in '*.sst' '*.blob' '*.log' 'MANIFEST-*' CURRENT CONFIRMED IDENTITY 
   echo "Each read of $pattern fails."
   reset_data
   touch data/DAMAGED
-  mapfile -t path_options < <(find "$directory/disk/data" -name "$pattern" -printf '--trace-path=%p\n')
+  # The errors belong to the target of a link, so that a new file with the same name is readable.
+  path_options=()
+  mapfile -t files < <(find data/ -name "$pattern")
+  for file in "${files[@]}"; do
+    target=$directory/disk/${file##*/}
+    mv "$file" "$target"
+    ln -s "$target" "$file"
+    path_options+=("--trace-path=$target")
+  done
   start_server --trace=read,pread64 --inject=read,pread64:error=EIO "${path_options[@]}"
   grep -q INJECTED strace.log || fail_test "no read has failed"
   check_data

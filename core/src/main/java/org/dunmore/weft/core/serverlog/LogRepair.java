@@ -1,17 +1,16 @@
 package org.dunmore.weft.core.serverlog;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the replicated rows of a store that has lost writes with their index entries. A key is <em>uncertain</em> if a
@@ -37,9 +36,9 @@ public final class LogRepair {
     public static void withholdAllRows(KeyValueStore store) {
         listEntries(store).forEach(entry -> withholdRow(store, entry.key(), entry.version(), entry.isDeletion()));
         // The remaining rows have no version.
-            WithheldRows.TABLES.stream()
-                    .flatMap(table -> store.listKeys(table.createKey()).stream())
-                    .forEach(key -> withholdRow(store, key, RowVersion.SALVAGED, false));
+        WithheldRows.TABLES.stream()
+                .flatMap(table -> store.listKeys(table.createKey()).stream())
+                .forEach(key -> withholdRow(store, key, RowVersion.SALVAGED, false));
         invalidateIndex(store);
     }
 
@@ -52,9 +51,13 @@ public final class LogRepair {
         }
         for (LogIndex.Entry entry : listEntries(restored)) {
             LogRecord record = recordsByKey.get(entry.key());
-            if (record != null && !record.version().equals(RowVersion.SALVAGED) && entry.version().isAfter(record.version())) {
+            if (record != null
+                    && !record.version().equals(RowVersion.SALVAGED)
+                    && entry.version().isAfter(record.version())) {
                 recordsByKey.remove(entry.key());
-            } else if (record != null && record.value() == null && entry.version().equals(record.version())) {
+            } else if (record != null
+                    && record.value() == null
+                    && entry.version().equals(record.version())) {
                 recordsByKey.put(entry.key(), new LogRecord(entry.key(), entry.version(), restored.get(entry.key())));
             }
         }
@@ -125,8 +128,8 @@ public final class LogRepair {
             return;
         }
         RowVersion withheldVersion = WithheldRows.readVersion(store, key);
-        boolean isAlreadyWithheld = withheldVersion != null
-                && (version.equals(RowVersion.SALVAGED) || version.equals(withheldVersion));
+        boolean isAlreadyWithheld =
+                withheldVersion != null && (version.equals(RowVersion.SALVAGED) || version.equals(withheldVersion));
         if (!isDeletion && !isAlreadyWithheld) {
             store.put(WithheldRows.createKey(key), new LogRecord(key, version, store.get(key)).encodeRecord());
         }

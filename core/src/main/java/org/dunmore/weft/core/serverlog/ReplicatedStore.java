@@ -278,7 +278,8 @@ public final class ReplicatedStore implements KeyValueStore {
 
     private void writeRow(byte[] key, byte @Nullable [] value) {
         RowVersion withheldVersion = withheldRows.removeRow(key);
-        if (withheldVersion == null && Arrays.equals(store.get(key), value)
+        if (withheldVersion == null
+                && Arrays.equals(store.get(key), value)
                 && !(DECISION_TABLES.contains(findReplicatedTable(key)) && mayLackRows.getAsBoolean())) {
             return;
         }

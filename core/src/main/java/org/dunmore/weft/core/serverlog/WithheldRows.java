@@ -1,7 +1,7 @@
 package org.dunmore.weft.core.serverlog;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -81,7 +81,8 @@ public final class WithheldRows {
         if (version == null) {
             return true;
         }
-        boolean isSubstitute = returned.version().equals(RowVersion.SALVAGED) && Arrays.equals(returned.value(), store.get(returned.key()));
+        boolean isSubstitute = returned.version().equals(RowVersion.SALVAGED)
+                && Arrays.equals(returned.value(), store.get(returned.key()));
         if (isSubstitute || version.isAfter(returned.version())) {
             return false;
         }

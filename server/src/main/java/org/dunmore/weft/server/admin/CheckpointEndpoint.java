@@ -16,9 +16,9 @@ record CheckpointEndpoint(AdminContext context) {
                 .awaitDurable()
                 .thenApplyAsync(
                         _ -> {
- context.database().repairAndVerifyFiles();
- return context.database().createCheckpoint();
-},
+                            context.database().repairAndVerifyFiles();
+                            return context.database().createCheckpoint();
+                        },
                         Thread.ofPlatform().name("weft-checkpoint")::start)
                 .handleAsync(
                         CheckpointEndpoint::createResponse, context.server().eventLoop());

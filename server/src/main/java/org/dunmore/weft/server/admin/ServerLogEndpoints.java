@@ -73,7 +73,13 @@ record ServerLogEndpoints(AdminContext context) {
     }
 
     Response acceptWithheldRows() {
-        return Response.fromJson(Map.of("row_count", context.server().gateway().getReplicatedStore().getWithheldRows().acceptRows()));
+        return Response.fromJson(Map.of(
+                "row_count",
+                context.server()
+                        .gateway()
+                        .getReplicatedStore()
+                        .getWithheldRows()
+                        .acceptRows()));
     }
 
     private List<Integer> requireLockedGenerations() {

@@ -1,16 +1,15 @@
 package org.dunmore.weft.server.cli;
 
-import tools.jackson.databind.JsonNode;
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.ConfigException;
@@ -29,6 +28,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /** The commands that copy or check a data directory. */
 @SuppressWarnings("NullAway.Init") // picocli assigns the fields.
@@ -115,8 +115,12 @@ abstract class DataCommand implements Callable<Integer> {
     static final class AcceptWithheldRows extends DataCommand {
         @Override
         String executeCommand(ServerConfig config) {
-            int rowCount = JsonClient.forAdminApi(config).post("/withheld_rows/accept", Map.of()).path("row_count").asInt();
-            return "Accepted " + rowCount + " rows of accounts, aliases and the room directory. They may be outdated: repeat each"
+            int rowCount = JsonClient.forAdminApi(config)
+                    .post("/withheld_rows/accept", Map.of())
+                    .path("row_count")
+                    .asInt();
+            return "Accepted " + rowCount
+                    + " rows of accounts, aliases and the room directory. They may be outdated: repeat each"
                     + " recent password change, suspension and deactivation. The affected users must log in again";
         }
     }
@@ -171,7 +175,8 @@ abstract class DataCommand implements Callable<Integer> {
                 try {
                     return admin.postWithoutTimeout("/checkpoints");
                 } catch (ConfigException e) {
-                    if (System.nanoTime() - startNanos > REBUILD_TIMEOUT.toNanos() || Thread.currentThread().isInterrupted()) {
+                    if (System.nanoTime() - startNanos > REBUILD_TIMEOUT.toNanos()
+                            || Thread.currentThread().isInterrupted()) {
                         throw e;
                     }
                 }

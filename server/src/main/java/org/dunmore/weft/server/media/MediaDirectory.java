@@ -136,7 +136,8 @@ public record MediaDirectory(Path dataDirectory) {
         List<Path> files = listUploads().stream()
                 .filter(file -> Files.notExists(target.resolve(file.getFileName())))
                 // A damaged file is omitted, but a lack of permission fails the copy.
-                .filter(file -> !Files.isReadable(file) || hasIntactUpload(new MediaId(String.valueOf(file.getFileName()))))
+                .filter(file ->
+                        !Files.isReadable(file) || hasIntactUpload(new MediaId(String.valueOf(file.getFileName()))))
                 .toList();
         for (Path file : files) {
             DataDirectories.createPrivateDirectory(target);

@@ -63,6 +63,7 @@ final class CommitMarker implements AutoCloseable {
 
     /** Replaces a lost file. Without its stamp, the directory counts as a copy. */
     static void recreateFile(Path directory, long sequenceNumber) throws IOException {
+        Files.deleteIfExists(directory.resolve(FILE_NAME));
         Files.write(
                 directory.resolve(FILE_NAME),
                 new Content(sequenceNumber, 0).encode().array());

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.storage;
 
-import org.dunmore.weft.core.serverlog.LogRepair;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -25,6 +24,7 @@ import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.serverlog.LogRepair;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.storage;
 
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.store.KeyValueStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -9,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.PartialOutput;
@@ -45,7 +45,8 @@ public final class DiskRepair {
      * Returns a directory whose database has all readable rows of that in {@code directory}: that directory if it is intact
      * or has no data, and otherwise {@code scratchDirectory}. Changes no file in {@code directory}.
      */
-    public static Path locateReadableRows(Path directory, Path scratchDirectory, ServerIdentity identity) throws IOException {
+    public static Path locateReadableRows(Path directory, Path scratchDirectory, ServerIdentity identity)
+            throws IOException {
         if (!Files.isDirectory(directory)
                 || (DataFile.listAllNames(directory).isEmpty()
                         && Files.notExists(directory.resolve(Mirror.DIRECTORY_NAME)))) {
@@ -71,7 +72,8 @@ public final class DiskRepair {
         int rowCount = store.listKeys(Table.WITHHELD_ROWS.createKey()).size();
         return rowCount == 0
                 ? ""
-                : ". " + rowCount + " rows of accounts, logins, tokens, aliases and the room directory may be outdated, and are"
+                : ". " + rowCount
+                        + " rows of accounts, logins, tokens, aliases and the room directory may be outdated, and are"
                         + " withheld until a replica returns them. Without one, run \"weft user reset-password\" for each locked"
                         + " account, or \"weft accept-withheld-rows\"";
     }

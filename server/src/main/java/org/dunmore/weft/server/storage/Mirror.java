@@ -92,6 +92,8 @@ final class Mirror implements AutoCloseable {
             }
         }
         if (mirroredManifest != null && LogFileCheck.findCurrentName(directory) == null) {
+            // A new file avoids a defective sector.
+            Files.deleteIfExists(directory.resolve("CURRENT"));
             Path current = Files.writeString(directory.resolve("CURRENT"), mirroredManifest + "\n");
             DurableFiles.syncPath(current);
             reportRepair("CURRENT", "was damaged or missing, and was written again");

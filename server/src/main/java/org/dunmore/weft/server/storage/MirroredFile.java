@@ -210,7 +210,8 @@ final class MirroredFile {
             // One unreadable sector fails the read of its whole chunk.
             boolean hasContent = offset + length <= contentLength
                     || readPage(original, pageIndex * PAYLOAD_BYTES, content, offset, length);
-            boolean hasPage = start < pagesLength || readPage(copy, pageIndex * PAGE_BYTES, pages, start, length + Integer.BYTES);
+            boolean hasPage =
+                    start < pagesLength || readPage(copy, pageIndex * PAGE_BYTES, pages, start, length + Integer.BYTES);
             if (!hasPage || !isValidPage(pageIndex, pages, start, length)) {
                 result.damagedCopyPageCount++;
                 if (repair && hasContent) {
@@ -222,6 +223,10 @@ final class MirroredFile {
                 result.damagedPageCount++;
                 if (repair) {
                     writeBytes(original, pageIndex * PAYLOAD_BYTES, Arrays.copyOfRange(pages, start, start + length));
+                    if (!readPage(original, pageIndex * PAYLOAD_BYTES, content, offset, length)) {
+                        throw new DamagedFileException(
+                                "page " + pageIndex + " of " + original + " is unreadable after its repair");
+                    }
                 }
             }
         }

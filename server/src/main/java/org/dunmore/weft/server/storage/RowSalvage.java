@@ -1,12 +1,5 @@
 package org.dunmore.weft.server.storage;
 
-import org.dunmore.weft.core.crypto.ServerIdentity;
-import org.dunmore.weft.core.serverlog.LogRepair;
-import java.security.SecureRandom;
-import org.dunmore.weft.core.store.KeyValueStore;
-import java.util.stream.Stream;
-import java.util.NavigableSet;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,12 +7,19 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.serverlog.LogRepair;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,10 @@ final class RowSalvage {
         void writeTo(KeyValueStore store, byte[] key) {
             store.put(
                     createProvenanceKey(key),
-                    new ByteWriter().writeLong(sequenceNumber).writeBoolean(reliable).toByteArray());
+                    new ByteWriter()
+                            .writeLong(sequenceNumber)
+                            .writeBoolean(reliable)
+                            .toByteArray());
         }
     }
 
@@ -93,7 +96,11 @@ final class RowSalvage {
                 .flatMap(table -> target.listKeys(createProvenanceKey(table.createKey())).stream())
                 .map(key -> Arrays.copyOfRange(key, 1, key.length))
                 .toList();
-        new LogRepair(target, identity.signingKey(), key -> isUncertain(target, lostRanges, key), new SecureRandom().nextLong())
+        new LogRepair(
+                        target,
+                        identity.signingKey(),
+                        key -> isUncertain(target, lostRanges, key),
+                        new SecureRandom().nextLong())
                 .repairRows(writtenKeys);
     }
 
@@ -103,8 +110,8 @@ final class RowSalvage {
 
     private void copyFiles(
             NavigableSet<String> names, @Nullable String currentName, CommitMarker.@Nullable Content confirmed) {
-        ManifestReader manifest = ManifestReader.parseFile(
-                Stream.concat(Stream.ofNullable(currentName), names.descendingSet().stream())
+        ManifestReader manifest =
+                ManifestReader.parseFile(Stream.concat(Stream.ofNullable(currentName), names.descendingSet().stream())
                         .filter(DataFile.MANIFEST::matchesName)
                         .findFirst()
                         .map(this::readFile)
@@ -119,7 +126,9 @@ final class RowSalvage {
         if (confirmed == null || confirmed.sequenceNumber() > lastSequenceNumber) {
             lostRanges.add(WriteRange.coverAllKeys(Long.MAX_VALUE));
         }
-        names.stream().filter(name -> !manifest.getTableRanges().containsKey(name)).forEach(this::copyUnlistedFile);
+        names.stream()
+                .filter(name -> !manifest.getTableRanges().containsKey(name))
+                .forEach(this::copyUnlistedFile);
     }
 
     /** Sequence numbers are consecutive, so a gap shows lost writes, whether a log or an unlisted table held them. */
@@ -136,7 +145,8 @@ final class RowSalvage {
     private void copyUnlistedFile(String name) {
         switch (requireNonNull(DataFile.findKind(name))) {
             case TABLE ->
-                TableFileReader.readRows(readFile(name), WriteRange.coverAllKeys(Long.MAX_VALUE), this::copyIfUncertain);
+                TableFileReader.readRows(
+                        readFile(name), WriteRange.coverAllKeys(Long.MAX_VALUE), this::copyIfUncertain);
             case LOG -> LogFileReader.readRows(readFile(name), this::copyIfUncertain);
             case BLOB -> copyEventBlobs(name);
             case VALUES, MANIFEST -> {}

@@ -82,15 +82,19 @@ final class StoreRebuild {
         // A receipt that still awaits its event is overwritten by a later one with its key.
         for (Table table : List.of(Table.SALVAGED_RECEIPTS, Table.RECEIPTS)) {
             source.scanPrefix(table.createKey(), (key, value) -> {
-                target.put(Table.SALVAGED_RECEIPTS.startKey().writeBytes(key, 1, key.length - 1).toByteArray(), value);
+                target.put(
+                        Table.SALVAGED_RECEIPTS
+                                .startKey()
+                                .writeBytes(key, 1, key.length - 1)
+                                .toByteArray(),
+                        value);
                 target.commitWritesIfLarge();
                 return true;
             });
         }
     }
 
-    private static void copyTables(
-            KeyValueStore source, OverlayStore target) {
+    private static void copyTables(KeyValueStore source, OverlayStore target) {
         for (Table table : Table.values()) {
             if (table.getKind() != Table.Kind.DERIVED) {
                 source.scanPrefix(table.createKey(), (key, value) -> {

@@ -105,7 +105,8 @@ class RowDamageTest extends FederationFixture {
         revokeCredentials();
         restartWithDamage("log end");
         assertThatThrownBy(() -> logIn("unchanged", OLD_PASSWORD)).hasMessageContaining("locked");
-        assertThat(federation.createAdminClient("north").get("/status").toString()).contains("weft accept-withheld-rows");
+        assertThat(federation.createAdminClient("north").get("/status").toString())
+                .contains("weft accept-withheld-rows");
         postUserRequest("/users/reset_password", "changed", NEW_PASSWORD);
         runOn("north", "user", "deactivate", "deactivated");
 
@@ -145,7 +146,12 @@ class RowDamageTest extends FederationFixture {
 
         Path backup = createBackup();
 
-        assertThat(federation.createAdminClient("north").get("/status").path("damage").toString()).contains(hasMirror ? "restored from the mirror" : "was rebuilt");
+        assertThat(federation
+                        .createAdminClient("north")
+                        .get("/status")
+                        .path("damage")
+                        .toString())
+                .contains(hasMirror ? "restored from the mirror" : "was rebuilt");
         federation.stopServer("north");
         Files.move(data, directory.resolve("discarded"));
         runOn("north", "restore", backup);
@@ -160,7 +166,9 @@ class RowDamageTest extends FederationFixture {
         JsonClient carol = federation.registerUser("north", "carol");
         TrainingRun.joinRoom(carol, roomId, "north");
         TrainingRun.sendMessages(alice, roomId, 5);
-        String eventId = carol.get("/rooms/" + roomId + "/messages?dir=b").at("/chunk/2/event_id").asString();
+        String eventId = carol.get("/rooms/" + roomId + "/messages?dir=b")
+                .at("/chunk/2/event_id")
+                .asString();
         carol.post("/rooms/" + roomId + "/read_markers", Map.of("m.read", eventId, "m.fully_read", eventId));
         carol.post("/rooms/" + roomId + "/receipt/m.read.private/" + eventId, Map.of("thread_id", "main"));
         JsonNode expected = carol.get("/sync").at("/rooms/join").path(roomId);
@@ -198,7 +206,8 @@ class RowDamageTest extends FederationFixture {
         alice.sendRequest("DELETE", ALIAS_PATH, null);
         // These rows fill the blocks between those of the credentials and those of the index.
         for (int index = 0; index < 5; index++) {
-            alice.sendRequest("PUT", "/user/@alice:north/account_data/filler." + index, Map.of("text", "x".repeat(3000)));
+            alice.sendRequest(
+                    "PUT", "/user/@alice:north/account_data/filler." + index, Map.of("text", "x".repeat(3000)));
         }
     }
 
@@ -236,7 +245,8 @@ class RowDamageTest extends FederationFixture {
             case "log gap" -> FileFault.BIT_FLIP.damageFile(findNewestFile(".log"), logLengthBeforeRevocations + 100);
             case "CURRENT" -> Files.delete(data.resolve(target));
             default ->
-                StoredRows.damageNewestBlocks(data, Stream.of(target.split(" ")).map(Table::valueOf).toList());
+                StoredRows.damageNewestBlocks(
+                        data, Stream.of(target.split(" ")).map(Table::valueOf).toList());
         }
         FileFault.deleteMirror(data);
         Files.createFile(data.resolve("DAMAGED"));
@@ -250,11 +260,18 @@ class RowDamageTest extends FederationFixture {
     }
 
     private Path findNewestFile(String suffix) throws IOException {
-        return FileFault.listFiles(data).stream().filter(file -> file.toString().endsWith(suffix)).toList().getLast();
+        return FileFault.listFiles(data).stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList()
+                .getLast();
     }
 
     private void awaitReplication() throws InterruptedException {
-        waitUntil(() -> federation.createAdminClient("north").get("/status").at("/server_log/replicas/0/current").asBoolean(false));
+        waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/status")
+                .at("/server_log/replicas/0/current")
+                .asBoolean(false));
     }
 
     private void postUserRequest(String path, String username, String password) {

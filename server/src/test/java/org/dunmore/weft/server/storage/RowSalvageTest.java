@@ -1,8 +1,5 @@
 package org.dunmore.weft.server.storage;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,6 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,7 +136,8 @@ class RowSalvageTest {
             OverlayStore store = new OverlayStore(database);
             uncertainKeys = IntStream.range(0, RandomRows.KEY_COUNT)
                     .filter(index -> RowSalvage.isUncertain(store, lostRanges, RandomRows.createKey(index)))
-                    .boxed().collect(Collectors.toSet());
+                    .boxed()
+                    .collect(Collectors.toSet());
             return RandomRows.readRows(database, true);
         }
     }

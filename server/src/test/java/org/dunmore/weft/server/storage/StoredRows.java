@@ -1,8 +1,8 @@
 package org.dunmore.weft.server.storage;
 
-import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,8 @@ public final class StoredRows {
         }
         Files.write(file, content);
         // A running server may be adding files to its mirror.
-        DataDirectories.deleteDirectory(Files.move(directory.resolve(Mirror.DIRECTORY_NAME), directory.resolve("deleted")));
+        DataDirectories.deleteDirectory(
+                Files.move(directory.resolve(Mirror.DIRECTORY_NAME), directory.resolve("deleted")));
     }
 
     private static int countReadableRows(byte[] tableFile, List<Table> tables) {

@@ -106,7 +106,8 @@ public final class Devices {
         ObjectNode device = getSessionRow(devices, userId, deviceId);
         if (!device.get("token_hash").stringValue().equals(tokenHash)
                 || !isValid(device, getSessionRow(accounts, userId))) {
-            throw createTokenError(serverLog.hasUnreturnedRecords() || accounts.isWithheld(gateway.getReplicatedStore(), userId));
+            throw createTokenError(
+                    serverLog.hasUnreturnedRecords() || accounts.isWithheld(gateway.getReplicatedStore(), userId));
         }
         return new Session(userId, deviceId, token.get("number").longValue(), tokenHash);
     }

@@ -1,8 +1,8 @@
 package org.dunmore.weft.server.client.common;
 
-import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -73,8 +73,11 @@ public final class JsonTable {
 
     /** See {@link org.dunmore.weft.core.serverlog.WithheldRows#addSubstitutes}. A destroyed value is passed as an empty object. */
     public void addSubstitutes(ReplicatedStore log, BiFunction<String[], ObjectNode, ObjectNode> factory) {
-        log.getWithheldRows().addSubstitutes(table, (key, value) -> JsonFields.serializeValue(
-                factory.apply(decodeKey(key), value == null ? JsonFields.createObject() : decodeValue(value))));
+        log.getWithheldRows()
+                .addSubstitutes(
+                        table,
+                        (key, value) -> JsonFields.serializeValue(factory.apply(
+                                decodeKey(key), value == null ? JsonFields.createObject() : decodeValue(value))));
     }
 
     /** Returns whether the row may be outdated after damage, so that the table has a substitute or nothing. */

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.userdata;
 
-import org.dunmore.weft.core.store.KeyValueStore;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.TimeSource;
@@ -211,19 +211,33 @@ public final class Receipts {
 
     /** Returns false if the room still lacks the receipt's event or thread. */
     private boolean importReceipt(Room room, ObjectNode json) {
-        Slot slot = new Slot(json.get("type").stringValue(), json.get("thread_id").stringValue(null));
+        Slot slot =
+                new Slot(json.get("type").stringValue(), json.get("thread_id").stringValue(null));
         Integer threadRoot = findThreadRoot(room, slot.threadId);
         int position = room.findPosition(EventId.parse(json.get("event_id").stringValue()));
         if (threadRoot == null || position < 0) {
             return false;
         }
-        storeReceipt(room, json.get("user_id").stringValue(), slot, threadRoot, room.getEvent(position), false, json.get("ts").longValue());
+        storeReceipt(
+                room,
+                json.get("user_id").stringValue(),
+                slot,
+                threadRoot,
+                room.getEvent(position),
+                false,
+                json.get("ts").longValue());
         return true;
     }
 
     /** Does nothing if {@code event} covers no more than the receipt in {@code slot}. */
     private void storeReceipt(
-            Room room, String userId, Slot slot, int threadRoot, StoredEvent event, boolean isArrivalOrder, long timestamp) {
+            Room room,
+            String userId,
+            Slot slot,
+            int threadRoot,
+            StoredEvent event,
+            boolean isArrivalOrder,
+            long timestamp) {
         String roomId = room.getId().toString();
         RoomReceipts receipts = getReceipts(room);
         Receipt replaced = receipts.byUser.getOrDefault(userId, Map.of()).get(slot);

@@ -26,7 +26,8 @@ final class SalvagedReceipts {
         loadRows(table, roomId.toString());
         rows.sort(Comparator.comparingLong(row -> row.receipt.get("position").longValue()));
         // These rows hold only positions. The account data has their events.
-        store.listKeys(table.encodeKey(Receipts.FULLY_READ_PREFIX, roomId.toString())).forEach(store::delete);
+        store.listKeys(table.encodeKey(Receipts.FULLY_READ_PREFIX, roomId.toString()))
+                .forEach(store::delete);
     }
 
     /** Offers the receipts to {@code importer}, oldest first and once for each {@code roomLength}, and deletes those it accepts. */
