@@ -12,5 +12,4 @@ An origin also [signs its own events again](bug-restored-reopener-splits-room.md
 **Cost.** At each power event, 64 bytes and one verification for each chain that has grown since the last one.
 The same holds at each leave in a room of version 12 that is not public, because there a leave can [drop an invitee's join](../docs/resolution.md#known-faults). In a public room leaves are too frequent for that, and no join needs an invite.
 
-**Open.** `serverLearnsOfAJoinRuleFromAPackOfAnEarlierRelease` is expected to fail. The pack omitted the signature, and the disk and key that could supply it are lost, so no server holds a proof for that event alone.
-The next signature of the chain would prove it, but only with later events that the dropped server may not read. Accepting the members' word would let a hostile one remove a server.
+For packs of d310361, which omit these signatures, see [unprovable-removals.md](unprovable-removals.md).

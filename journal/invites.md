@@ -14,7 +14,7 @@ The result is in [docs/invites.md](../docs/invites.md).
 |---|---|
 | Delete the invite only locally (the first design) | The room listed the user for ever |
 | Fetch the room, then write a leave (the second) | It leaks the history. Spam could fill a disk, so the fetch stopped at 5,000 events |
-| The inviter's server kicks the user (then used beyond that limit) | It needs the kick level, and cancels a concurrent invite or join, so the next join waited up to 7 days. It remains only towards earlier releases, without the wait |
+| The inviter's server kicks the user (then used beyond that limit) | It needs the kick level, and cancels a concurrent invite or join, so the next join waited up to 7 days. It remains only towards earlier releases |
 | Sign a real leave that cites only the invite | Not built. Every release would show it. But a server without the room does not know its own chain, so a second decline forks it, and taking `previous` from a member would sign whatever chain that member forged. The event's return at a later join looks like a data loss, and it competes with a concurrent invite |
 | A native event of the newest room version | Not built: the two older versions would need a second form |
 | A signature on the invite's ID, in an erasure event (**chosen**) | No state changes, so no verdict does and nothing concurrent is canceled. The view must map the invite to the leave, earlier releases go on showing the invite, and there is no reason text |
@@ -54,6 +54,20 @@ A report from a member other than the inviter's server would let any server inve
   The outsider can no longer replace or end the true invite.
 - **A server of data format 5 cannot decline an invite to a room of a later version.** Its released code drops the decline at a refusal, and refuses the room's root if it is served. Its request is the same as for a join, so no other server can tell.
   After its upgrade it pulls the invite again.
-- **A failed join keeps what it fetched.** A join must cite the history in every room version, so the fetch precedes the outcome.
-- **A dropped join stays unproven** if an earlier release omitted the signature on the join rule and the origin's key is lost (`WipedRemoverTest`). The remaining signatures cover that event only together with later ones, which the dropped server may not read,
-  and the members' word would let a hostile one remove a server. If the origin returns with a new key, that key could sign the event, but only by a change of the signature rule, which was not made.
+
+## Later corrections
+
+A failed join no longer [keeps what it fetched](room-deletion.md), and a dropped join [ends without a proof](unprovable-removals.md).
+
+**The wait for a withdrawal is back.** Deleting it was wrong, because an inviter of data format 6 still kicks, and the migration also discarded the stored requests. A user who declined a public room and then joined through a member
+without the kick lost the join at the heal. Asking for no kick would be simpler, but such a room would then list the user as invited until the upgrade. The requests are now in the server log, and a join asks the kicking server first.
+
+**One decline was shown once for each publisher.** After the inviter's server had left, up to four servers got the decline at once.
+
+| Option | Assessment |
+|---|---|
+| One fixed publisher | The decline waits while that server is down |
+| Show the first event to arrive | Servers with the same events would show different histories |
+| Ask the sources 3 s apart, and show the least ID (**chosen**) | Usually one event, and always one in the history |
+
+In a split, each side must show the decline without knowing the other's event, and afterwards both must show the same one. So the running clients of one side get a second event.

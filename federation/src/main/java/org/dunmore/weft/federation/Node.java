@@ -13,6 +13,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -44,6 +45,7 @@ import org.dunmore.weft.federation.gateway.OwnEventDelivery;
 import org.dunmore.weft.federation.gateway.RemovalDelivery;
 import org.dunmore.weft.federation.gateway.RemovalSearch;
 import org.dunmore.weft.federation.gateway.Requests;
+import org.dunmore.weft.federation.gateway.RoomSweeper;
 import org.dunmore.weft.federation.invite.Invites;
 import org.dunmore.weft.federation.media.MediaFiles;
 import org.dunmore.weft.federation.media.MediaService;
@@ -154,13 +156,14 @@ public final class Node implements Protocol, RoomGateway {
         new RemovalDelivery(context, outbox).startDelivery();
         offers = new Offers(context);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
-        removalSearch = new RemovalSearch(context, peers, replicator);
+        removalSearch = new RemovalSearch(context, peers, replicator, recovery::isReady);
         roomComparison = new RoomComparison(context, peers, replicator);
         bundles = new Bundles(
                 context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
         logHost = new LogHost(context, peers::isStorageAvailable);
         serverLog = new ServerLog(context, peers, replicator, recovery);
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);
+        RoomSweeper.startSweeping(context, peers::isStorageAvailable);
         peers.publishDescriptor();
         new MemberAudit(context, peers, replicator).scheduleAudit();
         replicator.getReplicas().forEach(ownEvents::startDelivery);
@@ -351,15 +354,25 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
-        return bundles.prepareJoin(roomId, userId)
-                .thenCompose(isPrepared -> isPrepared
-                        ? CompletableFuture.completedFuture(null)
-                        : fetchHistory(roomId, userId, candidateServers));
+        return bundles.getUnjoinedRooms()
+                .trackJoin(
+                        roomId,
+                        userId,
+                        () -> bundles.prepareJoin(roomId, userId)
+                                .thenCompose(isPrepared -> isPrepared
+                                        ? CompletableFuture.completedFuture(null)
+                                        : fetchHistory(roomId, userId, candidateServers))
+                                .thenRun(() -> invites.requireWithdrawals(userId, roomId)));
     }
 
     private CompletableFuture<Void> fetchHistory(RoomId roomId, String userId, List<String> candidateServers) {
         return joinFetcher
-                .prepareJoin(roomId, userId, invites.listSourceNames(userId, roomId), candidateServers)
+                .prepareJoin(
+                        roomId,
+                        userId,
+                        invites.listSourceNames(userId, roomId),
+                        Stream.concat(invites.streamWithdrawingServers(userId, roomId), candidateServers.stream())
+                                .toList())
                 .thenCompose(_ -> invites.findInviteId(userId, roomId)
                         .map(inviteId -> joinFetcher.awaitInvite(roomId, userId, inviteId))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));

@@ -1,7 +1,5 @@
 package org.dunmore.weft.core.graph;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -25,11 +23,16 @@ public final class ErasureScrubber {
     public boolean scrubSlice() {
         List<byte[]> firstKeys = store.listKeys(nextKey, Table.UNSCRUBBED_ERASURES.createKey(Integer.MAX_VALUE), 1);
         if (firstKeys.isEmpty()) {
-            return false;
+            return rooms.getDeletedRooms().sweepSlice();
         }
         int roomNumber = Table.getKeyPart(firstKeys.getFirst(), 0);
         int position = Table.getKeyPart(firstKeys.getFirst(), 1);
-        EventLog log = requireNonNull(rooms.findRoom(roomNumber)).getLog();
+        Room room = rooms.findRoom(roomNumber);
+        if (room == null) {
+            nextKey = Table.UNSCRUBBED_ERASURES.createKey(roomNumber + 1);
+            return true;
+        }
+        EventLog log = room.getLog();
         scrubBlockOf(log, position);
         log.deleteSupersededRows();
         byte[] endKey = Table.UNSCRUBBED_ERASURES.createKey(roomNumber, log.texts.findBlockAfter(position));

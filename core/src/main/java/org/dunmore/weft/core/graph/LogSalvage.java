@@ -27,6 +27,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.DeletedRooms;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -259,6 +260,14 @@ public final class LogSalvage implements RowContext {
 
     /** Returns the first room number from {@code minNumber} on, or -1. */
     private static int findNextRoom(KeyValueStore store, int minNumber) {
+        int number = findNextStoredNumber(store, minNumber);
+        while (number >= 0 && DeletedRooms.containsRoom(store, number)) {
+            number = findNextStoredNumber(store, number + 1);
+        }
+        return number;
+    }
+
+    private static int findNextStoredNumber(KeyValueStore store, int minNumber) {
         return Stream.of(Table.ROOMS, Table.SEGMENTS, Table.TAIL_ROWS)
                 .flatMap(table ->
                         store.listKeys(table.createKey(minNumber), table.createKey(Integer.MAX_VALUE), 1).stream())

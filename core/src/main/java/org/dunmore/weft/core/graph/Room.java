@@ -39,6 +39,7 @@ public final class Room {
     private IntConsumer packInvalidator = _ -> {};
     private int structuredEndPosition;
     private boolean hasRecoveredOwnEvents;
+    private boolean isDeleted;
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
     Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
@@ -72,6 +73,16 @@ public final class Room {
     /** Returns the small integer that stands for this room in keys of this server's store. */
     public int getNumber() {
         return number;
+    }
+
+    /** Returns whether {@link RoomRegistry#deleteRoom} has removed this copy. A job that holds it must then stop. */
+    public boolean isDeleted() {
+        return isDeleted;
+    }
+
+    void markDeleted() {
+        abortPendingImport();
+        isDeleted = true;
     }
 
     /** Returns the number of stored events, merge and inert events included. */
@@ -265,6 +276,9 @@ public final class Room {
 
     /** Appends rows whose own signatures cover all of them. */
     LogRange appendRows(List<NewRow> rows) {
+        if (isDeleted) {
+            throw new IllegalStateException("cannot append to the deleted copy of room " + id);
+        }
         int startPosition = getLength();
         if (startPosition == 0) {
             store.put(Table.ROOMS.createKey(number), id.createEventId().toBytes());

@@ -34,6 +34,7 @@ import org.dunmore.weft.core.state.Coroutine;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.DeletedRooms;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,8 @@ public final class RoomRegistry {
     private final List<Consumer<Room>> appendListeners = new ArrayList<>();
     private final Map<String, BiConsumer<Room, StoredEvent>> typeListeners = new HashMap<>();
     private final List<ErasureListener> erasureListeners = new ArrayList<>();
+    private final List<Consumer<Room>> deletionListeners = new ArrayList<>();
+    private final DeletedRooms deletedRooms;
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
     private int nextRoomNumber;
@@ -88,6 +91,8 @@ public final class RoomRegistry {
                 failureHandler.accept(roomId, e);
             }
         });
+        deletedRooms = new DeletedRooms(store);
+        nextRoomNumber = Math.max(nextRoomNumber, deletedRooms.getEndNumber());
         // A store that lost its tables but kept its write-ahead log has rows of rooms that it no longer lists.
         for (Table table : List.of(Table.SEGMENTS, Table.TAIL_ROWS)) {
             Integer lastNumber = store.findLast(
@@ -132,6 +137,27 @@ public final class RoomRegistry {
             roomsById.remove(room.getId());
             roomsByNumber.remove(room.getNumber());
         }
+    }
+
+    /**
+     * Removes this server's copy of {@code room} in the current task's commit. Its rows are deleted later, in slices. The room
+     * can be fetched again at once, and then gets a new number. No listener of this registry may call it.
+     */
+    public void deleteRoom(Room room) {
+        room.markDeleted();
+        roomsById.remove(room.getId(), room);
+        roomsByNumber.remove(room.getNumber());
+        deletedRooms.addRoom(room.getNumber());
+        deletionListeners.forEach(listener -> listener.accept(room));
+    }
+
+    public DeletedRooms getDeletedRooms() {
+        return deletedRooms;
+    }
+
+    /** Registers a callback that drops its references to a deleted room, and its rows that are keyed by the room's ID. */
+    public void addDeletionListener(Consumer<Room> listener) {
+        deletionListeners.add(listener);
     }
 
     /** Registers a callback for after events were appended to a room. It must not append events itself. */

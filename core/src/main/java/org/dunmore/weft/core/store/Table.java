@@ -3,7 +3,7 @@ package org.dunmore.weft.core.store;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 
-/** The key spaces of a {@link KeyValueStore}. A key starts with its table's prefix byte, which never changes. */
+/** The key spaces of a {@link KeyValueStore}. A key starts with its table's prefix byte, which never changes. {@link DeletedRooms} must list each table whose rows belong to one room. */
 public enum Table {
     // Server: 0x01-0x0F
     FORMAT_VERSION(0x01),
@@ -85,6 +85,7 @@ public enum Table {
     OWN_DECLINES(0xC4, Kind.REPLICATED),
     DECLINE_EVENTS(0xC5),
     BUNDLE_ROOMS(0xC6, Kind.PRIMARY),
+    DELETED_ROOMS(0xC7),
 
     // Erasure: 0xB8-0xBF
     RUNNING_TIME(0xB8),
@@ -125,7 +126,7 @@ public enum Table {
     USER_ROOM_INDEXES(0xB0),
     PROFILE_UPDATES(0xB1, Kind.PRIMARY),
     REDACTED_MESSAGES(0xB2),
-    REQUESTED_WITHDRAWALS(0x7B),
+    REQUESTED_WITHDRAWALS(0x7B, Kind.REPLICATED),
 
     // Admission: 0x90-0x97
     FLOODING_KEYS(0x90),

@@ -94,6 +94,12 @@ public final class AutoSealPolicy {
         initialRooms = new ArrayDeque<>(rooms.getRooms());
         initialRooms.forEach(room -> watchesByRoomNumber.put(room.getNumber(), new Watch(room, room.getLength())));
         rooms.addAppendListener(roomsToCheck::add);
+        rooms.addDeletionListener(room -> {
+            watchesByRoomNumber.remove(room.getNumber());
+            roomsToCheck.remove(room);
+            initialRooms.remove(room);
+            remainingRooms.removeIf(room::equals);
+        });
     }
 
     /** Starts to examine the events and the answers that arrived since the last call. Call it about once a second. */

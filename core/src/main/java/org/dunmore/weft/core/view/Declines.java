@@ -1,6 +1,7 @@
 package org.dunmore.weft.core.view;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.dunmore.weft.core.auth.Membership;
@@ -18,12 +19,12 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/** The index of the events that publish a valid {@link Decline}. They change no state; the view shows each as a leave. */
+/** The index of the events that publish a valid {@link Decline}. They change no state; the view shows one for each invite, as a leave. */
 public final class Declines {
     /** Maps an invite to the least ID among its decline events, which is the same on all servers. */
     private static final int INVITE_ROW = 0;
 
-    /** Maps a decline event to the invitee. */
+    /** Maps a decline event to the invite and the invitee. */
     private static final int EVENT_ROW = 1;
 
     /** Maps a create event to the number of declined invites in its room. */
@@ -41,15 +42,22 @@ public final class Declines {
         if (invite == null) {
             return null;
         }
-        store.put(createKey(EVENT_ROW, event.getId()), invite.getStateKey().getBytes(UTF_8));
-        byte[] leastId = store.get(createKey(INVITE_ROW, invite.getId()));
+        store.put(
+                createKey(EVENT_ROW, event.getId()),
+                startValue(room)
+                        .writeBytes(invite.getId().toBytes())
+                        .writeString(invite.getStateKey())
+                        .toByteArray());
+        ByteReader leastId = findRow(store, room, INVITE_ROW, invite.getId());
         if (leastId == null) {
             store.put(
                     createKey(COUNT_ROW, room.getId().createEventId()),
-                    new ByteWriter().writeInt(getCount(store, room) + 1).toByteArray());
+                    startValue(room).writeInt(getCount(store, room) + 1).toByteArray());
         }
-        if (leastId == null || Arrays.compareUnsigned(event.getId().toBytes(), leastId) < 0) {
-            store.put(createKey(INVITE_ROW, invite.getId()), event.getId().toBytes());
+        if (leastId == null || Arrays.compareUnsigned(event.getId().toBytes(), leastId.readBytes(EventId.BYTES)) < 0) {
+            store.put(
+                    createKey(INVITE_ROW, invite.getId()),
+                    startValue(room).writeBytes(event.getId().toBytes()).toByteArray());
         }
         return invite;
     }
@@ -74,8 +82,8 @@ public final class Declines {
     }
 
     static int getCount(KeyValueStore store, Room room) {
-        byte[] value = store.get(createKey(COUNT_ROW, room.getId().createEventId()));
-        return value == null ? 0 : ByteReader.getInt(value, 0);
+        ByteReader row = findRow(store, room, COUNT_ROW, room.getId().createEventId());
+        return row == null ? 0 : row.readInt();
     }
 
     /** Implements {@link RoomView#findDeclinePosition}. */
@@ -88,7 +96,7 @@ public final class Declines {
         byte[] value = invite != null && invite.getMembership() == Membership.INVITE
                 ? store.get(createKey(INVITE_ROW, invite.getId()))
                 : null;
-        return value == null ? null : EventId.read(new ByteReader(value));
+        return value == null ? null : readEventId(value);
     }
 
     /** Returns the leave as which {@code event} is shown, or null if it publishes no valid decline. */
@@ -99,8 +107,31 @@ public final class Declines {
         if (value == null) {
             return null;
         }
-        String userId = new String(value, UTF_8);
+        String userId = new ByteReader(value, Integer.BYTES + EventId.BYTES, value.length).readTrustedString();
         return new EventBody(userId, EventTypes.MEMBER, userId, LEAVE_CONTENT);
+    }
+
+    /** Returns whether the valid decline {@code event} has the least ID among those of its invite. */
+    static boolean hasLeastId(KeyValueStore store, StoredEvent event) {
+        EventId inviteId = readEventId(requireNonNull(store.get(createKey(EVENT_ROW, event.getId()))));
+        byte[] value = store.get(createKey(INVITE_ROW, inviteId));
+        return value != null && readEventId(value).equals(event.getId());
+    }
+
+    /** Each value starts with the room's number, by which the rows of a deleted copy are recognized. */
+    private static ByteWriter startValue(Room room) {
+        return new ByteWriter().writeInt(room.getNumber());
+    }
+
+    private static @Nullable ByteReader findRow(KeyValueStore store, Room room, int rowType, EventId eventId) {
+        byte[] value = store.get(createKey(rowType, eventId));
+        return value == null || ByteReader.getInt(value, 0) != room.getNumber()
+                ? null
+                : new ByteReader(value, Integer.BYTES, value.length);
+    }
+
+    private static EventId readEventId(byte[] value) {
+        return EventId.read(new ByteReader(value, Integer.BYTES, value.length));
     }
 
     private static byte[] createKey(int rowType, EventId eventId) {

@@ -40,6 +40,7 @@ public final class MembershipIndex {
         this.serverName = rooms.getServerName();
         this.changeListener = changeListener;
         changedRooms.addAll(rooms.getRooms());
+        rooms.addDeletionListener(this::removeRoom);
         rooms.addAppendListener(room -> {
             if (room.getCurrentFrontier()
                     != indexedFrontiers.getOrDefault(room.getNumber(), StateGraph.EMPTY_FRONTIER)) {
@@ -85,6 +86,14 @@ public final class MembershipIndex {
         }
         changedRooms.clear();
         hasIndexed = true;
+    }
+
+    private void removeRoom(Room room) {
+        changedRooms.remove(room);
+        largeRooms.remove(room);
+        indexedStates.remove(room.getNumber());
+        indexedFrontiers.remove(room.getNumber());
+        roomsByUser.values().forEach(userRooms -> userRooms.remove(room));
     }
 
     private void updateUser(String userId, Room room, boolean hasMemberEvent) {

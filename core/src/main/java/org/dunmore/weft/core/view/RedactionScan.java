@@ -29,8 +29,9 @@ public final class RedactionScan {
         List<byte[]> keys = store.listKeys(nextKey, Table.REDACTIONS.createKey(Integer.MAX_VALUE), SLICE_KEY_COUNT);
         for (byte[] key : keys) {
             byte[] value = requireNonNull(store.get(key));
-            if (value.length > 0) {
-                visitor.accept(requireNonNull(rooms.findRoom(Table.getKeyPart(key, 0))), ByteReader.getInt(value, 0));
+            Room room = rooms.findRoom(Table.getKeyPart(key, 0));
+            if (room != null && value.length > 0) {
+                visitor.accept(room, ByteReader.getInt(value, 0));
             }
             nextKey = Arrays.copyOf(key, key.length + 1);
         }

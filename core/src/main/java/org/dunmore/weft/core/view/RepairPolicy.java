@@ -46,6 +46,7 @@ public final class RepairPolicy {
         this.views = views;
         this.listener = listener;
         serverName = rooms.getServerName();
+        rooms.addDeletionListener(repairsByRoom::remove);
         // Moderators may have accepted the results of the merges that an earlier release made.
         if (store.get(Table.REPAIR_BASELINES.createKey()) == null) {
             for (Room room : rooms.getRooms()) {
@@ -79,7 +80,7 @@ public final class RepairPolicy {
 
     /** A merge of registers drops no revocation. */
     private static boolean hasRepairs(Room room) {
-        return room.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2;
+        return !room.isDeleted() && room.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2;
     }
 
     private RoomRepairs getRepairs(Room room) {

@@ -105,7 +105,9 @@ public final class RoomView {
                 // After an upgrade, a stored decline is indexed without an append, so this result must not be cached.
                 dependencies.ruleVersion = -1;
             }
-            return leave == null ? null : new ShownEvent(event, leave, null, false);
+            return leave == null || !Declines.hasLeastId(store, event)
+                    ? null
+                    : new ShownEvent(event, leave, null, false);
         }
         EventBody body = event.getBody();
         if (body.type().equals(EventTypes.REDACTION)) {
@@ -219,6 +221,11 @@ public final class RoomView {
 
     void addRedaction(StoredEvent redaction) {
         redactions.addRedaction(redaction);
+        ruleVersion++;
+    }
+
+    /** The event may publish a decline that replaces a shown one. */
+    void handleErasureEvent() {
         ruleVersion++;
     }
 

@@ -18,6 +18,8 @@ public final class ViewRegistry {
     public ViewRegistry(KeyValueStore store, RoomRegistry rooms) {
         this.store = store;
         orderTables = new HistoryOrder.Tables(store);
+        rooms.addDeletionListener(room -> viewsByRoomNumber.remove(room.getNumber()));
+        rooms.addTypeListener(EventTypes.ERASURE, (room, _) -> getView(room).handleErasureEvent());
         rooms.addTypeListener(
                 EventTypes.REDACTION, (room, event) -> getView(room).addRedaction(event));
         rooms.addErasureListener((room, position, _) -> getView(room).handleErased(position));

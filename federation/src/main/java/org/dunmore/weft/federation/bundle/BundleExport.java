@@ -161,6 +161,9 @@ public final class BundleExport {
     }
 
     private void examineRoom(RoomReplica replica) {
+        if (replica.getRoom().isDeleted()) {
+            return;
+        }
         if (!replica.isMember(serverName)) {
             noticeRooms.add(replica.getRoom());
         }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -282,7 +283,7 @@ public final class BundleImport {
                     throw new MalformedDataException("room " + heads.roomId() + " is repeated or not in the room list");
                 }
                 currentRoom = heads;
-                if (isForInvitee(writer, heads.roomId())) {
+                if (isForInvitee(writer, heads)) {
                     stagedRoom = bundles.stagedRooms.startRoom(writer, heads);
                     listedRoomIds.remove(heads.roomId());
                 }
@@ -299,7 +300,8 @@ public final class BundleImport {
     }
 
     /** An earlier release marks no room. After a data loss, its room may also be one that this server has joined. */
-    private boolean isForInvitee(String writer, RoomId roomId) {
+    private boolean isForInvitee(String writer, Message.Heads heads) {
+        RoomId roomId = heads.roomId();
         Room room = bundles.context.rooms().findRoom(roomId);
         if (room != null && room.getServers().getAdmittingServers().contains(bundles.context.getServerName())) {
             return false;
@@ -307,8 +309,22 @@ public final class BundleImport {
         return hasInviteRequest
                 ? precedesInvitedRoom
                 : repeatedHeads == null
-                        && !bundles.recovery.mayLackEvents(roomId)
-                        && bundles.inviteBundles.hasPendingReport(writer, roomId);
+                        && bundles.inviteBundles.hasPendingReport(writer, roomId)
+                        && !(bundles.recovery.mayLackEvents(roomId) && mayReturnOwnEvents(room, heads.heads()));
+    }
+
+    /** A key that the directory does not assign to another server may be a former key of this one. */
+    private boolean mayReturnOwnEvents(@Nullable Room room, List<Head> heads) {
+        Set<ServerKey> otherKeys = bundles.directory.getPeers().stream()
+                .map(Peer::getName)
+                .filter(name -> !name.equals(bundles.context.getServerName()))
+                .flatMap(name -> Stream.ofNullable(bundles.directory.findCertificate(name)))
+                .map(ServerCertificate::key)
+                .collect(Collectors.toSet());
+        return heads.size() == Head.MAX_COUNT
+                || heads.stream()
+                        .anyMatch(head -> !otherKeys.contains(head.origin())
+                                && (room == null || room.findPosition(head.id()) < 0));
     }
 
     private void countInvite(@Nullable InviteStatus status) {
@@ -327,6 +343,7 @@ public final class BundleImport {
             stagedRoom.addPack(bytes);
         } else if (packFailure == null) {
             packEventCount = PackCodec.readEventCount(bytes);
+            bundles.unjoinedRooms.recordImport(currentRoom.roomId(), false);
             currentPack = new OfflinePackImport(bundles.replicator.openReplica(currentRoom.roomId()), writer, bytes);
         }
     }
@@ -370,6 +387,7 @@ public final class BundleImport {
             bundles.holdings.storeHeads(room, requireNonNull(writerName), heldHeads);
         }
         long missingCount = countMissingEvents(room, heads.heads());
+        bundles.unjoinedRooms.recordImport(heads.roomId(), missingCount == 0);
         if (missingCount > 0 || packFailure != null) {
             incompleteRooms.add(new IncompleteRoom(
                     heads.roomId().toString(),

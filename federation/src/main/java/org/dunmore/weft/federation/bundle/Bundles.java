@@ -26,6 +26,7 @@ public final class Bundles {
     final Replicator replicator;
     final KnownHoldings holdings;
     final StagedRooms stagedRooms;
+    final UnjoinedRooms unjoinedRooms;
     final InviteReceipts receipts;
     final InviteBundles inviteBundles;
     final Pulls pulls;
@@ -54,6 +55,8 @@ public final class Bundles {
         recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());
         holdings = new KnownHoldings(context.store());
+        context.rooms().addDeletionListener(holdings::removeRoom);
+        unjoinedRooms = new UnjoinedRooms(context, invites, recovery, holdings);
         stagedRooms = new StagedRooms(context, replicator, holdings, inviteBundles);
         invites.addListener(_ -> stagedRooms.scheduleSweep());
         receipts = new InviteReceipts(context.store(), inviteBundles);
@@ -82,6 +85,10 @@ public final class Bundles {
         }
         requireCurrent(recipient);
         return new BundleExport(this, recipient, wholeHistory);
+    }
+
+    public UnjoinedRooms getUnjoinedRooms() {
+        return unjoinedRooms;
     }
 
     public BundleImport startImport() {

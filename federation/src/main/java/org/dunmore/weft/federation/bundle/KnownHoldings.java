@@ -47,6 +47,19 @@ final class KnownHoldings {
                         .toByteArray());
     }
 
+    void removeRoom(Room room) {
+        announcedTips.keySet().removeIf(key -> key.roomId.equals(room.getId()));
+        store.listKeys(createPrefix(room.getId()).toByteArray()).forEach(store::delete);
+    }
+
+    /** Returns whether bundles have named heads of {@code room}, and it holds them all. */
+    boolean holdsAllStoredHeads(Room room) {
+        List<Head> heads = store.listKeys(createPrefix(room.getId()).toByteArray()).stream()
+                .flatMap(key -> decodeHeads(store.get(key)).stream())
+                .toList();
+        return !heads.isEmpty() && heads.stream().allMatch(head -> room.findPosition(head.id()) >= 0);
+    }
+
     /** Returns whether an imported bundle has covered the room. */
     boolean hasStoredHeads(RoomId roomId) {
         boolean[] found = {false};

@@ -47,6 +47,9 @@ final class LegacyNotices {
         this.jobs = jobs;
         this.index = index;
         this.announcer = announcer;
+        context.rooms()
+                .addDeletionListener(room ->
+                        senders.keySet().removeIf(target -> target.roomId().equals(room.getId())));
     }
 
     /** Sends the notices that {@code recipient} has not settled since this server's start. */
@@ -104,7 +107,7 @@ final class LegacyNotices {
 
         @Override
         public boolean runSlice() {
-            if (unsettledCount > 0) {
+            if (unsettledCount > 0 || context.rooms().findRoom(recipient.roomId()) == null) {
                 return false;
             }
             int newChangePosition = announcer.findLastChangePosition(recipient);

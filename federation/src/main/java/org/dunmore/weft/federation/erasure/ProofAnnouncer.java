@@ -58,6 +58,10 @@ final class ProofAnnouncer {
     }
 
     void startAnnouncing() {
+        context.rooms().addDeletionListener(room -> {
+            changedAnnouncers.remove(announcers.remove(room.getId()));
+            topLevelServers.removeRoom(room);
+        });
         index.startIndexing(jobs, (room, position) -> {
             RoomAnnouncer announcer = getAnnouncer(room.getId());
             announcer.isWriter |= ProofIndex.isWrittenBy(room, position, context.getServerName());
@@ -176,6 +180,9 @@ final class ProofAnnouncer {
 
         @Override
         public boolean runSlice() {
+            if (room.isDeleted()) {
+                return false;
+            }
             int newChangePosition = findLastChangePosition(target);
             if (newChangePosition != changePosition) {
                 changePosition = newChangePosition;

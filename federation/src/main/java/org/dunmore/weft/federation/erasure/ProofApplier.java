@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.erasure;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.function.Function;
 import org.dunmore.weft.core.event.ErasureEvents;
@@ -34,15 +32,17 @@ final class ProofApplier {
     private record OriginQueue(ProofApplier applier, Room room, int originIndex) implements BackgroundJobs.Job {
         @Override
         public boolean runSlice() {
-            return applier.applyNextEvent(room, originIndex);
+            return !room.isDeleted() && applier.applyNextEvent(room, originIndex);
         }
     }
 
     void startApplying(BackgroundJobs jobs) {
         RoomRegistry rooms = context.rooms();
         context.store().scanPrefix(Table.UNAPPLIED_ERASURES.createKey(), (key, _) -> {
-            Room room = requireNonNull(rooms.findRoom(Table.getKeyPart(key, 0)));
-            jobs.addJob(new OriginQueue(this, room, Table.getKeyPart(key, 1)));
+            Room room = rooms.findRoom(Table.getKeyPart(key, 0));
+            if (room != null) {
+                jobs.addJob(new OriginQueue(this, room, Table.getKeyPart(key, 1)));
+            }
             return true;
         });
         rooms.addTypeListener(EventTypes.ERASURE, (room, event) -> {

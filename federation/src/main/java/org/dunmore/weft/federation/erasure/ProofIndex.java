@@ -59,7 +59,7 @@ final class ProofIndex {
             if (isComplete(room)) {
                 reportLastEvent(room, listener);
             } else {
-                jobs.addJob(() -> indexSlice(room, listener));
+                jobs.addJob(() -> !room.isDeleted() && indexSlice(room, listener));
             }
         }
         context.rooms().addTypeListener(EventTypes.ERASURE, (room, event) -> {

@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.erasure;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,8 +81,13 @@ final class ProofPublisher {
         this.gate = gate;
         this.policy = policy;
         pollAlarm = new Alarm(context.scheduler(), this::pollQueues);
+        context.rooms()
+                .addDeletionListener(room -> room.getChains().getOrigins().forEach(queues::remove));
         context.store().scanPrefix(table.createKey(), (key, _) -> {
-            wakeQueue(requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))), Table.getKeyPart(key, 1), 0);
+            Room room = context.rooms().findRoom(Table.getKeyPart(key, 0));
+            if (room != null) {
+                wakeQueue(room, Table.getKeyPart(key, 1), 0);
+            }
             return true;
         });
     }
@@ -174,7 +177,7 @@ final class ProofPublisher {
 
         @Override
         public boolean runSlice() {
-            if (!acquireSendPermit()) {
+            if (room.isDeleted() || !acquireSendPermit()) {
                 return false;
             }
             List<byte[]> keys = listKeys(nextPosition, ErasureEvents.MAX_PROOFS);

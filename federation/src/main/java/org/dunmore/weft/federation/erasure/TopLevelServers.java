@@ -46,6 +46,10 @@ final class TopLevelServers {
                 .contains(serverName);
     }
 
+    void removeRoom(Room room) {
+        cache.remove(room);
+    }
+
     private CachedNames getNames(Room room) {
         CachedNames cached = cache.get(room);
         if (cached == null || cached.frontier != room.getCurrentFrontier()) {

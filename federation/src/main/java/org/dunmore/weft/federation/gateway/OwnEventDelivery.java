@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -75,6 +76,9 @@ public final class OwnEventDelivery {
         this.context = context;
         this.outbox = outbox;
         reopenings = new ReopeningDelivery(context, outbox);
+        context.rooms()
+                .addDeletionListener(
+                        room -> Optional.ofNullable(tasks.get(room.getId())).ifPresent(Task::cancelTask));
     }
 
     /** Starts offering, unless the members are known to hold this server's join, or its last events if it has left. */

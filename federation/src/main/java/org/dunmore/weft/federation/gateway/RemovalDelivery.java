@@ -37,7 +37,10 @@ public final class RemovalDelivery {
 
     public void startDelivery() {
         context.store().scanPrefix(Table.OUTBOX.createKey(), (key, _) -> {
-            addEntry(requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0))), Table.getKeyPart(key, 1));
+            Room room = context.rooms().findRoom(Table.getKeyPart(key, 0));
+            if (room != null) {
+                addEntry(room, Table.getKeyPart(key, 1));
+            }
             return true;
         });
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);

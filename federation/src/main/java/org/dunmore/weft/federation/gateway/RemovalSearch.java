@@ -1,11 +1,25 @@
 package org.dunmore.weft.federation.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateCategory;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -20,7 +34,7 @@ import org.dunmore.weft.federation.wire.Message.Announce;
 /**
  * Looks for a server that can prove this server's removal from a room, after a member said that it cannot. Only a
  * server that received the removal's past live, as its writer did, holds the signatures for it. Each server that this
- * one connects to gets its tips, and answers with the removal if it can.
+ * one connects to gets its tips, and answers with the removal if it can. If none can, and all members confirm the removal, this server's users leave (journal/unprovable-removals.md).
  */
 public final class RemovalSearch {
     private static final long POLL_MILLIS = 500;
@@ -31,12 +45,22 @@ public final class RemovalSearch {
     /** A hint may be false. In this time, hints for one room cause at most one connection to each server. */
     private static final long SEARCH_MILLIS = 600_000;
 
+    /** The time for a proof from a writer that is no member, before the hints of the members count. */
+    private static final long PROOF_TIMEOUT_MILLIS = 10_000;
+
     private static final int MAX_PARALLEL_DIALS = 2;
+
+    private static final byte[] LEAVE_CONTENT =
+            "{\"membership\":\"leave\",\"reason\":\"A concurrent change of the room canceled the join\"}"
+                    .getBytes(UTF_8);
 
     private static final class Search {
         final long startMillis;
         final Set<Peer> writers = new LinkedHashSet<>();
         final Set<Peer> askedPeers = new HashSet<>();
+
+        /** The room's frontier at the last hint of each member. */
+        final Map<Peer, Integer> hintFrontiers = new HashMap<>();
 
         Search(long startMillis) {
             this.startMillis = startMillis;
@@ -46,10 +70,13 @@ public final class RemovalSearch {
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
+    private final Predicate<RoomId> authoringGate;
     private final Alarm alarm;
     private final Map<RoomReplica, Search> searches = new LinkedHashMap<>();
 
-    public RemovalSearch(NodeContext context, PeerManager peers, Replicator replicator) {
+    public RemovalSearch(
+            NodeContext context, PeerManager peers, Replicator replicator, Predicate<RoomId> authoringGate) {
+        this.authoringGate = authoringGate;
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
@@ -63,6 +90,7 @@ public final class RemovalSearch {
         }
         Search search = searches.computeIfAbsent(
                 replica, _ -> new Search(context.scheduler().getNow()));
+        search.hintFrontiers.put(connection.getPeer(), replica.getRoom().getCurrentFrontier());
         Peer writer = peers.getDirectory().findPeer(hint.writerName());
         if (writer != null && !writer.getName().equals(context.getServerName())) {
             search.writers.add(writer);
@@ -76,8 +104,43 @@ public final class RemovalSearch {
                 .removeIf(entry -> !entry.getKey().isJoined() || now - entry.getValue().startMillis >= SEARCH_MILLIS);
         searches.forEach((replica, search) -> {
             advanceSearch(replica, search, now);
+            if (isUnanimous(replica, search)
+                    && peers.isStorageAvailable()
+                    && authoringGate.test(replica.getRoom().getId())) {
+                leaveIfKickable(replica.getRoom());
+            }
             alarm.wakeAfter(POLL_MILLIS);
         });
+    }
+
+    private boolean isUnanimous(RoomReplica replica, Search search) {
+        return context.scheduler().getNow() - search.startMillis >= PROOF_TIMEOUT_MILLIS
+                && !replica.hasPendingEvents()
+                && replica.getMembers().stream()
+                        .allMatch(member -> Objects.equals(
+                                search.hintFrontiers.get(member),
+                                replica.getRoom().getCurrentFrontier()));
+    }
+
+    /** Writes the leaves of the local users if a remote member could kick them all, so that false hints gain no power. */
+    private void leaveIfKickable(Room room) {
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        List<String> userIds = room.getCurrentState().selectEvents(StateCategory.JOIN).stream()
+                .map(StateEvent::getStateKey)
+                .toList();
+        long maxLevel = userIds.stream().mapToLong(levels::getUserLevel).max().orElse(Long.MIN_VALUE);
+        List<String> localIds = userIds.stream()
+                .filter(userId -> Identifiers.isUserOfServer(userId, context.getServerName()))
+                .toList();
+        if (maxLevel >= levels.getKickLevel()
+                && localIds.stream().allMatch(userId -> levels.getUserLevel(userId) < maxLevel)) {
+            for (String userId : localIds) {
+                // An earlier leave of this loop can end the join of its user's invitee.
+                if (room.getCurrentState().getMembership(userId) == Membership.JOIN) {
+                    context.rooms().authorEvent(room, new EventBody(userId, EventTypes.MEMBER, userId, LEAVE_CONTENT));
+                }
+            }
+        }
     }
 
     private void advanceSearch(RoomReplica replica, Search search, long now) {

@@ -6,11 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.Outbox;
 import org.dunmore.weft.federation.peer.Connection;
@@ -19,23 +17,30 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteReceipt;
 import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Sends the decline of an invite to each server that reports it as pending. */
 final class DeclineSender {
+    /** The interval between the sources of one invite, in which the first one's event usually reaches the others. */
+    private static final long SOURCE_INTERVAL_MILLIS = 3000;
+
     private record Key(String serverName, EventId inviteId) {}
 
     private final NodeContext context;
     private final Outbox outbox;
-    private final RoomGateway gateway;
+    private final RequestedWithdrawals withdrawals;
     private final ReportTable table;
     private final OwnDeclines declines;
     private final Map<Key, DeclineDelivery> deliveries = new HashMap<>();
 
-    DeclineSender(NodeContext context, Outbox outbox, RoomGateway gateway, ReportTable table, OwnDeclines declines) {
+    DeclineSender(
+            NodeContext context,
+            Outbox outbox,
+            RequestedWithdrawals withdrawals,
+            ReportTable table,
+            OwnDeclines declines) {
         this.context = context;
         this.outbox = outbox;
-        this.gateway = gateway;
+        this.withdrawals = withdrawals;
         this.table = table;
         this.declines = declines;
     }
@@ -50,9 +55,7 @@ final class DeclineSender {
                 report.sourceName(), Objects.requireNonNullElse(report.report().currentId(), report.getInviteId()));
         DeclineDelivery delivery = deliveries.get(key);
         if (delivery == null && isDeclined(report)) {
-            delivery = new DeclineDelivery(key, report);
-            deliveries.put(key, delivery);
-            outbox.addDelivery(delivery, Delivery.Priority.URGENT);
+            startDelivery(new DeclineDelivery(key, report));
         } else if (delivery != null && !report.isPending()) {
             delivery.endDelivery();
         }
@@ -60,6 +63,20 @@ final class DeclineSender {
 
     List<Message> listMessages(String sourceName) {
         return listDeclinedReports(sourceName).stream().map(this::createMessage).toList();
+    }
+
+    private void startDelivery(DeclineDelivery delivery) {
+        long earlierCount = table.listReports(delivery.report.getUserId(), delivery.report.getRoomId()).stream()
+                .map(report -> new Key(report.sourceName(), delivery.key.inviteId))
+                .distinct()
+                .filter(deliveries::containsKey)
+                .count();
+        deliveries.put(delivery.key, delivery);
+        context.scheduler().scheduleAction(context.scheduler().getNow() + earlierCount * SOURCE_INTERVAL_MILLIS, () -> {
+            if (delivery.equals(deliveries.get(delivery.key))) {
+                outbox.addDelivery(delivery, Delivery.Priority.URGENT);
+            }
+        });
     }
 
     private List<StoredReport> listDeclinedReports(String sourceName) {
@@ -104,19 +121,14 @@ final class DeclineSender {
 
         /** An earlier release publishes no decline, but withdraws the invite if the inviter may kick. */
         private void requestWithdrawal() {
-            byte[] query = Json.MAPPER.writeValueAsBytes(Json.MAPPER
-                    .createObjectNode()
-                    .put("type", "decline")
-                    .put("room_id", report.getRoomId().toString())
-                    .put("user_id", report.getUserId())
-                    .put("event_id", eventId.toString())
-                    .put("confirmed", true));
-            var _ = gateway.sendQuery(key.serverName, query).thenAccept(response -> {
-                ObjectNode answer = Json.parseObject(response);
-                if (answer == null || !answer.path("pending").booleanValue(false)) {
-                    endDelivery();
-                }
-            });
+            var _ = withdrawals
+                    .requestWithdrawal(new RequestedWithdrawals.Request(
+                            report.getUserId(), report.getRoomId(), key.inviteId, key.serverName))
+                    .thenAccept(isPending -> {
+                        if (!isPending) {
+                            endDelivery();
+                        }
+                    });
         }
 
         @Override

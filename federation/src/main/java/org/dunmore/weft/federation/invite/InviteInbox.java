@@ -102,6 +102,17 @@ final class InviteInbox {
         }
     }
 
+    /** Keeps the invites ended that the deleted copy {@code room} has ended, until their sources report them again. */
+    void recordEndedInvites(Room room) {
+        table.listSourceNames().stream()
+                .flatMap(name -> table.listReportsOfSource(name, true, InviteRequest.MAX_ENTRIES).stream())
+                .filter(report -> report.getRoomId().equals(room.getId()) && InviteSelector.isEndedByCopy(room, report))
+                .forEach(report -> applyReport(
+                        report.sourceName(),
+                        new InviteReport(
+                                report.getInvite(), room.getStateGraph().getCommittedEventCount(), null, 0)));
+    }
+
     void deleteReport(StoredReport report) {
         table.deleteReport(report);
         changeListener.accept(report.getInvite());

@@ -93,6 +93,7 @@ final class InviteIndexer {
             }
         }
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
+        context.rooms().addDeletionListener(room -> resetIndex(room.getId()));
         context.rooms().addTypeListener(EventTypes.REDACTION, (room, event) -> {
             EventId targetId = indexers.containsKey(room.getId()) ? Contents.findRedactedId(event.getBody()) : null;
             recordRedaction(room, targetId == null ? -1 : room.findPosition(targetId));
@@ -123,6 +124,20 @@ final class InviteIndexer {
     void indexChangedRooms() {
         while (!changedRooms.isEmpty()) {
             advanceRoom(changedRooms.getFirst());
+        }
+    }
+
+    /** A new indexer deletes the rows of the deleted copy before it reads any later one. */
+    private void resetIndex(RoomId roomId) {
+        RoomIndexer former = indexers.remove(roomId);
+        if (former != null) {
+            changedRooms.remove(former);
+            context.store()
+                    .listKeys(former.startKey(REDACTION_ROW).toByteArray())
+                    .forEach(context.store()::delete);
+            table.markDeleted(roomId);
+            getIndexer(roomId).storeCursor();
+            scheduleRoom(getIndexer(roomId), 0);
         }
     }
 
@@ -169,7 +184,7 @@ final class InviteIndexer {
     private void advanceRoom(RoomIndexer indexer) {
         changedRooms.remove(indexer);
         Room room = context.rooms().findRoom(indexer.roomId);
-        if (room != null && indexer.runSlice(room)) {
+        if (table.deletePage(indexer.roomId, MAX_INVITES_PER_SLICE) || (room != null && indexer.runSlice(room))) {
             changedRooms.add(indexer);
         } else if (table.listPage(indexer.roomId, null, 1).isEmpty()) {
             indexers.remove(indexer.roomId);

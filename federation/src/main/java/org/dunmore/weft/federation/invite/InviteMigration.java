@@ -60,7 +60,6 @@ final class InviteMigration {
         });
         drainTable(Table.WITHDRAWN_INVITES, (key, _) -> migrateWithdrawal(new ByteReader(key, 1, key.length)));
         drainTable(Table.DECLINED_INVITES, (_, value) -> migrateDecline(requireNonNull(Json.parseObject(value))));
-        drainTable(Table.REQUESTED_WITHDRAWALS, (_, _) -> {});
     }
 
     /** The table keeps its other rows, which are removals. */

@@ -145,7 +145,7 @@ final class InviteSelector {
     }
 
     /** The copy counts like a report, except that it knows best what its own user did. */
-    private static boolean isEndedByCopy(Room room, StoredReport report) {
+    static boolean isEndedByCopy(Room room, StoredReport report) {
         return InviteLineage.isAnswered(room, report.getUserId(), report.getInviteId())
                 || (room.findPosition(report.getInviteId()) >= 0
                         && room.getStateGraph().getCommittedEventCount()

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -17,6 +19,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
+import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.gateway.Outbox;
@@ -51,6 +54,7 @@ public final class Invites {
 
     private final NodeContext context;
     private final OwnDeclines declines;
+    private final RequestedWithdrawals withdrawals;
     private final InviteSelector selector;
     private final List<Consumer<String>> listeners = new ArrayList<>();
     private final Map<String, Long> recheckMillisByServer = new HashMap<>();
@@ -77,10 +81,12 @@ public final class Invites {
                 inbox,
                 responder,
                 () -> gateway.getRecovery().isReady(null) && indexer.hasIndexedStoredRooms());
-        declineSender = new DeclineSender(context, outbox, gateway, reports, declines);
+        withdrawals = new RequestedWithdrawals(context, gateway, peers::isStorageAvailable);
+        declineSender = new DeclineSender(context, outbox, withdrawals, reports, declines);
         publisher = new DeclinePublisher(context, peers, gateway, declines);
 
         indexer.startIndexing();
+        context.rooms().addDeletionListener(inbox::recordEndedInvites);
         context.store().addListener(Table.OWN_DECLINES, this::handleReturnedDecline);
         exchange.addTopic(PullSubject.INVITES, pulls);
         reports.listSourceNames().forEach(declineSender::sendDeclines);
@@ -124,6 +130,32 @@ public final class Invites {
     /** Returns the servers that report a pending invite of {@code userId}, the inviters' first. */
     public List<String> listSourceNames(String userId, RoomId roomId) {
         return selector.listSourceNames(userId, roomId);
+    }
+
+    /** Returns the rooms with a reported invite that a local user can still accept. */
+    public Set<RoomId> listInvitedRoomIds() {
+        return reports.listSourceNames().stream()
+                .flatMap(name -> getBundles().listInvitedRoomIds(name).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the servers that hold the events for which {@link #requireWithdrawals} waits. */
+    public Stream<String> streamWithdrawingServers(String userId, RoomId roomId) {
+        return withdrawals.listMissingWithdrawals(userId, roomId).stream()
+                .map(RequestedWithdrawals.Request::serverName);
+    }
+
+    /** Throws {@link RemoteFailureException} if the room may lack a kick that this server has requested for {@code userId}. */
+    public void requireWithdrawals(String userId, RoomId roomId) {
+        List<RequestedWithdrawals.Request> requests = withdrawals.listMissingWithdrawals(userId, roomId);
+        if (!requests.isEmpty()) {
+            // The decline may no longer be repeated, or a restore may have lost the withdrawal.
+            var _ = withdrawals.confirmRequest(requests.getFirst());
+            throw new RemoteFailureException(
+                    RemoteFailureException.Reason.UNREACHABLE,
+                    "room " + roomId + " has not yet received the event in which "
+                            + requests.getFirst().serverName() + " withdraws the declined invite of " + userId);
+        }
     }
 
     /** Implements {@link RoomGateway#isInviteWithdrawn}. */

@@ -1,10 +1,14 @@
 package org.dunmore.weft.federation.invite;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -16,10 +20,40 @@ final class OutboundTable {
     private static final int ROOM_ROW = 0;
     private static final int RECIPIENT_ROW = 1;
 
+    /** The key ends with the ID of a deleted room whose invites await {@link #deletePage}. */
+    private static final int DELETED_ROW = 2;
+
     private final KeyValueStore store;
+    private final Set<RoomId> deletedRoomIds = new HashSet<>();
 
     OutboundTable(KeyValueStore store) {
         this.store = store;
+        store.listKeys(startKey(DELETED_ROW).toByteArray())
+                .forEach(key ->
+                        deletedRoomIds.add(RoomId.read(new ByteReader(key, key.length - EventId.BYTES, key.length))));
+    }
+
+    /** Hides the invites of a deleted room from their recipients. */
+    void markDeleted(RoomId roomId) {
+        deletedRoomIds.add(roomId);
+        store.put(createDeletedKey(roomId), new byte[0]);
+    }
+
+    /** Deletes up to {@code maxCount} invites of a deleted copy of the room. Returns false if there is no such copy. */
+    boolean deletePage(RoomId roomId, int maxCount) {
+        if (!deletedRoomIds.contains(roomId)) {
+            return false;
+        }
+        List<OutboundInvite> page = listPage(roomId, null, maxCount);
+        for (OutboundInvite invite : page) {
+            store.delete(createRoomKey(invite));
+            store.delete(createRecipientKey(invite));
+        }
+        if (page.size() < maxCount) {
+            deletedRoomIds.remove(roomId);
+            store.delete(createDeletedKey(roomId));
+        }
+        return true;
     }
 
     /** Returns the stored invite with the key of {@code invite}. */
@@ -80,7 +114,16 @@ final class OutboundTable {
     }
 
     private void scanInvites(ByteWriter prefix, Predicate<OutboundInvite> visitor) {
-        store.scanPrefix(prefix.toByteArray(), (_, value) -> visitor.test(OutboundInvite.decode(value)));
+        store.scanPrefix(prefix.toByteArray(), (_, value) -> {
+            OutboundInvite invite = OutboundInvite.decode(value);
+            return deletedRoomIds.contains(invite.roomId()) || visitor.test(invite);
+        });
+    }
+
+    private static byte[] createDeletedKey(RoomId roomId) {
+        return startKey(DELETED_ROW)
+                .writeBytes(roomId.createEventId().toBytes())
+                .toByteArray();
     }
 
     private static byte[] createRoomKey(OutboundInvite invite) {

@@ -52,6 +52,12 @@ final class ReportSender {
         this.table = table;
         this.builder = builder;
         alarm = new Alarm(context.scheduler(), this::fillWindows);
+        context.rooms()
+                .addDeletionListener(room -> windows.values().stream()
+                        .flatMap(window -> window.values().stream())
+                        .filter(delivery -> delivery.invite.roomId().equals(room.getId()))
+                        .toList()
+                        .forEach(ReportDelivery::endDelivery));
         peers.getDirectory().getPeers().forEach(this::handlePeerChanged);
     }
 

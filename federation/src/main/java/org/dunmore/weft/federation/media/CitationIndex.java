@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.media;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,7 +82,7 @@ final class CitationIndex {
     /** Lazily returns the rooms that cite the file. */
     Stream<Room> streamRooms(MediaId id) {
         return Stream.iterate(findRoomNumber(id, 0), number -> number >= 0, number -> findRoomNumber(id, number + 1))
-                .map(number -> requireNonNull(rooms.findRoom(number)));
+                .flatMap(number -> Stream.ofNullable(rooms.findRoom(number)));
     }
 
     /**

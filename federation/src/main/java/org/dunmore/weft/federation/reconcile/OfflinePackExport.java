@@ -134,7 +134,7 @@ public final class OfflinePackExport {
     }
 
     public boolean hasWork() {
-        return cursor < limit;
+        return cursor < limit && !room.isDeleted();
     }
 
     /** Returns the next encoded pack, or null if this slice of the log has nothing for the recipient. */

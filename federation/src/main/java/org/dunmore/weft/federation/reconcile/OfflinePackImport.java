@@ -70,6 +70,9 @@ public final class OfflinePackImport implements PackSource {
     }
 
     private void advanceImport() {
+        if (replica.getRoom().isDeleted()) {
+            throw new MalformedDataException("this server deleted its copy of the room during the import");
+        }
         if (currentImport == null || currentImport.isAborted()) {
             importer.endAuthorization(this);
             currentImport = importer.startImport(bytes);

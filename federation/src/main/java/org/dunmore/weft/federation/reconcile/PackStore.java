@@ -162,7 +162,7 @@ final class PackStore {
     }
 
     private boolean hasUnstoredEvents() {
-        return buildLimit.getAsInt() - storedEndPosition >= BUILT_EVENT_COUNT;
+        return !room.isDeleted() && buildLimit.getAsInt() - storedEndPosition >= BUILT_EVENT_COUNT;
     }
 
     /** A worker encodes the pack, because that would hold up the protocol for 10 to 20 ms. */
@@ -181,7 +181,7 @@ final class PackStore {
         unencodedPack = result;
         AtomicReference<byte[]> bytes = new AtomicReference<>();
         scheduler.emitEffect(new Effect.Compute(() -> bytes.set(encodePack(result)), () -> {
-            if (unencodedPack == result) {
+            if (unencodedPack == result && !room.isDeleted()) {
                 unencodedPack = null;
                 storeBuiltPack(result, requireNonNull(bytes.get()));
             }
@@ -218,6 +218,9 @@ final class PackStore {
 
     /** A range that a restart leaves without a stored pack is encoded on demand. */
     private void rebuildDroppedPack() {
+        if (room.isDeleted()) {
+            return;
+        }
         if (droppedRanges.element().getEndPosition() <= buildLimit.getAsInt()) {
             LogRange range = droppedRanges.remove();
             PackBuilder.Result result = PackBuilder.buildPack(

@@ -62,6 +62,7 @@ public final class Replicator {
         shared = new SharedResources(context);
         context.rooms().getRooms().forEach(room -> addReplica(room, room.getLength()));
         context.rooms().addAppendListener(this::handleAppended);
+        context.rooms().addDeletionListener(this::removeReplica);
         peers.addStorageListener(this::handleStorageChanged);
     }
 
@@ -183,6 +184,14 @@ public final class Replicator {
         replica.getLocalRoom().sendLimit().handleAppended();
         appendedReplicas.add(replica);
         lastAppendMillis = context.scheduler().getNow();
+    }
+
+    private void removeReplica(Room room) {
+        RoomReplica replica = replicas.remove(room.getId());
+        if (replica != null) {
+            appendedReplicas.remove(replica);
+            replica.discardLinks();
+        }
     }
 
     private RoomReplica addReplica(Room room, int durableLength) {

@@ -288,6 +288,10 @@ public final class RoomReplica {
         return inboundStreams.isReceiving();
     }
 
+    void discardLinks() {
+        List.copyOf(links.values()).forEach(RoomLink::discardLink);
+    }
+
     private RoomLink createLink(Peer peer) {
         LinkSender sender = new LinkSender(
                 local, outboundStreams, peers.getSites(), new RemovalNotice(local, importer, peer.getName()));
@@ -353,8 +357,11 @@ public final class RoomReplica {
 
     private void updateLinks() {
         long now = scheduler.getNow();
+        if (room.isDeleted()) {
+            return;
+        }
         if (room.getLength() == 0 && owner.discardIfUnused(this)) {
-            List.copyOf(links.values()).forEach(RoomLink::discardLink);
+            discardLinks();
             return;
         }
         boolean fullUpdate = now >= timer.getDisseminationDueMillis();

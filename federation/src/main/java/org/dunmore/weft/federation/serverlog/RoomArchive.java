@@ -66,6 +66,7 @@ final class RoomArchive {
             alarm.wakeNow();
         });
         context.rooms().addAppendListener(this::handleAppended);
+        context.rooms().addDeletionListener(room -> appendedRoomIds.remove(room.getId()));
         context.rooms().addErasureListener((room, position, _) -> handleErased(room, position));
         context.rooms().getRooms().forEach(this::handleAppended);
         index.listRoomsWithGaps()

@@ -21,18 +21,25 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.erasure.Eraser;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Records that an authenticated but hostile writer can produce. */
 class BundleImportTest implements TimeSource {
     private final CertificateAuthority authority = new CertificateAuthority(createKey("root"));
     private final ServerIdentity writer = createIdentity("writer");
     private final ServerIdentity recipient = createIdentity("recipient");
+    private long nowMillis;
     private final List<BundleRecord> records = exportRecords();
 
     @Test
@@ -66,9 +73,53 @@ class BundleImportTest implements TimeSource {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true"})
+    void recoveringServerKeepsNoRoomOfAnEndedInviteFromAnEarlierRelease(boolean repeatsInvite, boolean isWithdrawn) {
+        Node node = createNode(recipient);
+        node.getRecovery().suspectLoss();
+        Message.Invite invite = records.stream()
+                .map(BundleImportTest::findMessage)
+                .filter(Message.Invite.class::isInstance)
+                .map(Message.Invite.class::cast)
+                .findFirst()
+                .orElseThrow();
+        List<BundleRecord> legacyRecords = records.stream()
+                .filter(record -> switch (findMessage(record)) {
+                    case Message.Pull _, Message.InviteReport _ -> false;
+                    case Message.Invite _ -> repeatsInvite;
+                    case null, default -> true;
+                })
+                .toList();
+        importRecords(node, legacyRecords, true);
+        runNode(node, 120_000);
+        assertThat(node.getRecovery().mayLackEvents(invite.roomId())).isTrue();
+        // Without its message, the invite exists only in the room.
+        assertThat(node.getRooms().getRooms()).hasSize(repeatsInvite ? 0 : 1);
+
+        if (isWithdrawn) {
+            Message withdrawal = new Message.Invite(
+                    invite.roomId(), invite.eventId(), List.of(createMemberBody("@b:recipient", "leave")));
+            importRecords(
+                    node, List.of(records.getFirst(), BundleRecord.fromMessage(withdrawal), records.getLast()), true);
+        } else {
+            node.declineInvite("@b:recipient", invite.roomId());
+        }
+        runNode(node, 2000);
+        assertThat(node.getRooms().getRooms()).isEmpty();
+        assertThat(importRecords(node, legacyRecords, true).incompleteRooms()).isEmpty();
+        node.poll();
+
+        assertThat(node.getRooms().getRooms()).isEmpty();
+        assertThat(node.getInvites("@b:recipient")).isEmpty();
+        runNode(node, 60_000);
+        assertThat(node.getReplicatedStore().listKeys(Table.TAIL_ROWS.createKey()))
+                .isEmpty();
+    }
+
     @Override
     public long getMonotonicMillis() {
-        return 0;
+        return nowMillis;
     }
 
     @Override
@@ -98,10 +149,24 @@ class BundleImportTest implements TimeSource {
                 .toList();
     }
 
+    private void runNode(Node node, long durationMillis) {
+        for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 100) {
+            node.poll();
+        }
+    }
+
+    private static @Nullable Message findMessage(BundleRecord record) {
+        return record.type() == BundleRecord.MESSAGE ? MessageCodec.decode(record.payload()) : null;
+    }
+
     private BundleImport.Report importRecords(List<BundleRecord> plaintexts, boolean signsAgain) {
+        return importRecords(createNode(recipient), plaintexts, signsAgain);
+    }
+
+    private BundleImport.Report importRecords(Node node, List<BundleRecord> plaintexts, boolean signsAgain) {
         BundleCipher cipher =
                 BundleCipher.createForWriting(recipient.certificate().key());
-        BundleImport bundle = createNode(recipient).getBundles().startImport();
+        BundleImport bundle = node.getBundles().startImport();
         bundle.addBytes(cipher.getHeader());
         bundle.addBytes((signsAgain ? BundleRecord.createWriterRecord(writer, cipher) : plaintexts.getFirst())
                 .encryptWith(cipher));

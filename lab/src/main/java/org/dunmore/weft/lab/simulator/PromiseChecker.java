@@ -92,6 +92,14 @@ final class PromiseChecker {
                 known.reloaded |= known.firstHolder.getServer().equals(server);
             }
         }
+        rooms.addDeletionListener(room -> {
+            checkedLengths.remove(room.getId());
+            requirePromise(
+                    room.getServers().findLatestBranch(server.getName()) == null,
+                    "P1: %s deleted its own events of %s",
+                    server,
+                    room.getId());
+        });
         rooms.addAppendListener(room -> {
             Integer checkedLength = checkedLengths.put(room.getId(), room.getLength());
             for (int position = checkedLength == null ? 0 : checkedLength; position < room.getLength(); position++) {

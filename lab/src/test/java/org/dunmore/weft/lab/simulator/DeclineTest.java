@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.Decline;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.view.RoomView;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -116,6 +118,25 @@ class DeclineTest {
         assertThat(fixture.isDeclined(0, invitee)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void historyShowsOneLeaveIfTheInvitersServerHasLeft(boolean publishesTwice) {
+        fixture.awaitEvent(0, fixture.setMembership(1, 1, "leave"));
+        simulation.runFor(10_000);
+        int startLength = fixture.getRoom(0).getLength();
+        if (publishesTwice) {
+            fixture.splitNetwork(1);
+            authorDecline(2);
+        }
+        declineInvite();
+        assertThat(countShownEvents(startLength)).isOne();
+
+        healNetwork();
+
+        assertThat(fixture.getRoom(0).getLength() - startLength).isEqualTo(publishesTwice ? 2 : 1);
+        assertThat(countShownEvents(startLength)).isOne();
+    }
+
     @Test
     void declineIsPublishedAgainAfterARestoreOfItsPublisher() {
         SimulatedServer.Snapshot backup = fixture.getServer(1).takeSnapshot();
@@ -150,14 +171,25 @@ class DeclineTest {
         assertThat(fixture.listInviteIds(2)).containsExactly(laterId);
     }
 
+    private long countShownEvents(int startPosition) {
+        RoomView view = fixture.getServer(0).getProcess().getView(fixture.getRoom(0));
+        return IntStream.range(startPosition, view.getRoom().getLength())
+                .filter(view::isShownInFull)
+                .count();
+    }
+
     private void publishDecline(int signerIndex) {
+        authorDecline(signerIndex);
+        fixture.awaitConvergence(0, 1);
+        simulation.runFor(5000);
+    }
+
+    private void authorDecline(int signerIndex) {
         Decline decline = Decline.signDecline(fixture.getServer(signerIndex).getIdentity(), inviteId);
         SimulatedServer publisher = fixture.getServer(1);
         publisher
                 .getProcess()
                 .runTask(() -> publisher.getNode().getRooms().authorErasure(fixture.getRoom(1), decline.createBody()));
-        fixture.awaitConvergence(0, 1);
-        simulation.runFor(5000);
     }
 
     private void declineInvite() {

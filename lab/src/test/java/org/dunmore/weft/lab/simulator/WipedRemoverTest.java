@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.wire.PackCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An event of server 0 drops the join of server 2 in a merge. Server 0 loses its disk and key before server 2 is told. */
 class WipedRemoverTest {
@@ -53,12 +53,36 @@ class WipedRemoverTest {
     }
 
     @Test
-    @ExpectedToFail("d310361 omits the signature at a join rule, and a new key cannot sign the old chain")
     void serverLearnsOfAJoinRuleFromAPackOfAnEarlierRelease() {
         fixture.restartServer(0, server -> Fixture.rewriteMessages(server, WipedRemoverTest::removeCoveredSignatures));
         simulation.runFor(10_000);
 
         serverLearnsOfItsDroppedJoin(Change.JOIN_RULE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void falseHintsEndNoJoin(boolean isUnanimous) {
+        if (!isUnanimous) {
+            simulation.awaitResult(fixture.getUser(2).joinRoom(roomId));
+        }
+        // Server 1 may not kick the creator. Server 0 may kick, but server 2 does not confirm its hints.
+        int hostileIndex = isUnanimous ? 1 : 0;
+        List<Message> hints = new ArrayList<>();
+        fixture.restartServer(
+                hostileIndex,
+                server -> Fixture.rewriteMessages(server, message -> {
+                    if (!(message instanceof Message.Announce)) {
+                        return message;
+                    }
+                    hints.add(new Message.RemovalHint(roomId, server.getName()));
+                    return hints.getLast();
+                }));
+
+        simulation.runFor(120_000);
+
+        assertThat(hints).isNotEmpty();
+        assertThat(fixture.getServer(1 - hostileIndex).isJoined(roomId)).isTrue();
     }
 
     /** In the ranked replay a leave drops no join. */

@@ -43,7 +43,9 @@ final class BackgroundIndexer {
                 HistoryOrder order = services.views().getView(room).getOrder();
                 if (order.getBacklog() > MAX_IDLE_BACKLOG) {
                     var _ = services.workQueue()
-                            .runSlices(() -> room.getLength() > maxLength || order.indexSlice() ? order : null);
+                            .runSlices(() -> room.isDeleted() || room.getLength() > maxLength || order.indexSlice()
+                                    ? order
+                                    : null);
                 }
             }
         }

@@ -23,6 +23,9 @@ final class ChangeLog {
     /** Clients that keep up ask for one of a room's last few versions. Older ones are read from the store. */
     private static final int MAX_CACHED_VERSIONS = 16;
 
+    /** The value is the last change number at the latest deletion of a room, whose versions may have had the greatest. */
+    private static final byte[] MIN_NUMBER_KEY = Table.ROOM_CHANGES.createKey();
+
     private final KeyValueStore store;
 
     /** Each room's latest versions, ascending. The rooms are in the order of their last change. */
@@ -49,6 +52,8 @@ final class ChangeLog {
                     versionsByRoomNumber.put(entry.getKey(), new ArrayList<>(List.of(entry.getValue())));
                     lastNumber = entry.getValue().lastNumber;
                 });
+        byte[] minNumber = store.get(MIN_NUMBER_KEY);
+        lastNumber = Math.max(lastNumber, minNumber == null ? 0 : ByteReader.getLong(minNumber, 0));
         startNumber = lastNumber;
         issuedNumber = lastNumber;
         for (Room room : rooms.getRooms()) {
@@ -93,6 +98,11 @@ final class ChangeLog {
                         .writeSignedVarint(room.getCurrentFrontier())
                         .writeVarint(retractionCount)
                         .toByteArray());
+    }
+
+    void removeRoom(Room room) {
+        versionsByRoomNumber.remove(room.getNumber());
+        store.put(MIN_NUMBER_KEY, new ByteWriter().writeLong(lastNumber).toByteArray());
     }
 
     RoomVersion getLatestVersion(int roomNumber) {

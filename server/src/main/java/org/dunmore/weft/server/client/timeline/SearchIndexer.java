@@ -43,6 +43,10 @@ final class SearchIndexer {
 
     static void startIndexing(ServerContext context) {
         SearchIndexer indexer = new SearchIndexer(context);
+        context.rooms().addDeletionListener(room -> {
+            indexer.indexedBlocks.remove(room);
+            indexer.pendingRooms.remove(room);
+        });
         context.rooms().addErasureListener((room, position, _) -> indexer.invalidateBlock(room, position));
         var _ = context.eventLoop()
                 .scheduleWithFixedDelay(indexer::selectRooms, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);

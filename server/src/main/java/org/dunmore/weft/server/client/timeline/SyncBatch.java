@@ -111,7 +111,10 @@ final class SyncBatch {
             }
             isFirstStep = false;
             if (unplannedRoomNumbers.hasNext()) {
-                planRoom(registry.getRoom(unplannedRoomNumbers.nextInt()));
+                int roomNumber = unplannedRoomNumbers.nextInt();
+                if (registry.hasRoom(roomNumber)) {
+                    planRoom(registry.getRoom(roomNumber));
+                }
             } else if (defersRemainingRooms(endsEarly)) {
                 plannedRooms.forEach(this::deferRoom);
                 plannedRooms.clear();

@@ -63,6 +63,7 @@ final class SyncRegistry {
         MessageIndex.recordUpgradeLengths(context.store(), context.rooms());
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
         context.rooms().addAppendListener(this::handleAppend);
+        context.rooms().addDeletionListener(this::removeRoom);
         context.rooms()
                 .addTypeListener(
                         EventTypes.REDACTION,
@@ -92,6 +93,11 @@ final class SyncRegistry {
             }
         }
         return user;
+    }
+
+    /** Returns false for a room that was deleted after a token or a running request listed it. */
+    boolean hasRoom(int roomNumber) {
+        return context.rooms().findRoom(roomNumber) != null;
     }
 
     SyncRoom getRoom(int roomNumber) {
@@ -152,6 +158,7 @@ final class SyncRegistry {
     /** Returns the numbers of the rooms that may have an update for {@code token}, or of all the user's rooms. */
     IntList listChangedRooms(SyncUser user, SyncToken token, boolean includesUnchanged) {
         IntList roomNumbers = new IntArrayList(token.pendingRooms().keySet());
+        roomNumbers.removeIf((int roomNumber) -> !hasRoom(roomNumber));
         IntConsumer collector = roomNumber -> {
             if (user.roomNumbers.contains(roomNumber)
                     && (includesUnchanged
@@ -261,6 +268,20 @@ final class SyncRegistry {
             } else {
                 var _ = context.eventLoop()
                         .schedule(() -> workQueue.addLiveTask(update), CATCH_UP_UPDATE_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+
+    private void removeRoom(Room room) {
+        roomsByNumber.remove(room.getNumber());
+        changeLog.removeRoom(room);
+        // The copy may have hidden an invite that another server reports.
+        inviteVersion++;
+        for (SyncUser user : usersById.values()) {
+            if (user.roomNumbers.remove(room.getNumber())) {
+                user.invitedRooms.remove(room);
+                user.unreadCounts.remove(room.getNumber());
+                handleMembershipChange(user.userId);
             }
         }
     }

@@ -1,0 +1,51 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.graph.ErasureScrubber;
+import org.dunmore.weft.core.graph.Room;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** South holds a copy of a private room, to which its user is invited. */
+class RoomDeletionTest {
+    private final ApiFixture north = new ApiFixture("north.test");
+    private final ApiFixture south = new ApiFixture("south.test");
+    private final ApiFixture.User owner = north.registerUser("owner");
+    private final ApiFixture.User invitee = south.registerUser("invitee");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runningClientContinuesAfterADeletion(boolean restarts) {
+        String ownRoomId = invitee.createRoom("{}");
+        String roomId = owner.createRoom("{'invite':['" + invitee.id + "']}");
+        owner.sendText(roomId, "private text").assertOk();
+        south.pullFrom(north, roomId);
+        ApiFixture.Reply first = invitee.get("/sync");
+        assertThat(first.body().at("/rooms/invite").has(roomId)).isTrue();
+        assertThat(south.dumpStore()).contains("private text");
+
+        Room room = south.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> south.rooms.deleteRoom(room));
+        if (restarts) {
+            ApiFixture.runOnLoop(south::restartServer);
+        }
+        ApiFixture.runOnLoop(() -> {
+            ErasureScrubber scrubber = new ErasureScrubber(south.store, south.rooms);
+            while (scrubber.scrubSlice()) {}
+        });
+        invitee.sendText(ownRoomId, "own text").assertOk();
+
+        assertThat(south.dumpStore()).doesNotContain("private text", owner.id);
+        ApiFixture.Reply second = invitee.get("/sync?since=" + first.getString("next_batch"));
+        assertThat(second.body().findValuesAsString("body")).containsExactly("own text");
+        assertThat(second.body().at("/rooms/leave").has(roomId)).isTrue();
+
+        south.pullFrom(north, roomId);
+        invitee.joinRoom(roomId).assertOk();
+        assertThat(invitee.get("/sync?since=" + second.getString("next_batch"))
+                        .body()
+                        .findValuesAsString("body"))
+                .containsExactly("private text");
+    }
+}
