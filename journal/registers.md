@@ -82,7 +82,7 @@ After a restart there are no checkpoints until old states are read again.
 | Forks demote an equal or higher user | | | 296 | 35 |
 | Forks remove such a user | | | 378 | 153 |
 
-In the first 1,000 honest histories registers lose more bans and kicks, 13 against 11. That sample cannot resolve the difference, so `RegisterPropertyTest` omits this row and that of the joins.
+In the first 1,000 honest histories registers lose more bans and kicks, 13 against 11. That sample cannot resolve the difference, so `RegisterPropertyTest` compares every row on 10,000.
 The incremental resolution equals `ReferenceRegisters` in any order of arrival. The checker, which was written from the page alone, agreed on 3,000 of 3,000 graphs at its first run.
 
 The shortest examples show these causes. Not every violation was read.
@@ -92,13 +92,45 @@ The shortest examples show these causes. Not every violation was read.
 | Lost changes | The target was concurrently promoted, also by `users_default`, and then demoted again; or the sender's join was canceled and they joined again |
 | A change lacks grants | It uses an overridden promotion, as intended |
 | A join lacks grants, or a forbidden one acts | The joiner has at least the level of the user who closed the room or canceled the invite |
-| A cancellation lacks a cause | A rejoin after a canceled kick is concurrent with a closing. The user stays joined, but the changes under the rejoin are canceled. This is a fault |
-| A revoked change stays | The samples involve a concurrent change of `users_default`. This is a fault, in one honest history of 5,000 |
+| A cancellation lacks a cause | Its cause is an overridden promotion, which the property does not count as valid; or the write that it cites was canceled although a concurrent one grants the same |
+| A revoked change stays | With forks: a self-demoted user's join or promotion. The join loses `presence` to the removal, so it has no effect |
 | A forbidden fork acts | Its sender had left, or demoted themself |
-| Forks act after a ban | The banned user had demoted themself. That binds neither their joins nor their promotions to the former level. **This is worse than the ranked replay.** Deciding self-demotions first would let a backdated one demote every equal whom the user had promoted; it was not measured |
+| Forks act after a ban | In every case the banned user had demoted themself. The ranked replay has fewer of these, and in exchange lets forks demote nine times as many equals |
+
+## Undecided and overridden writes
+
+The first rules kept a revoked change in 6 of 30,000 honest histories, and had 519 cancellations without a cause. Each example was shrunk by deleting events while the violation remained.
+The guess had been one fault around `users_default`. There were seven. `RegisterUndecidedWriteTest` has the graphs.
+
+| Fault | Rule |
+|---|---|
+| A rejoin after a canceled kick lost to a closing, and its changes with it (about 390 of the 519) | The sender is *still joined*. An undecided kick must count as canceled, or a later promotion would confirm the rejoin early and cancel it |
+| A kick trusted an undecided demotion of its target, which a concurrent default then canceled (3 of the 6) | The inherited *T*. It is read only at the final level: earlier, the undecided write can be a higher user's |
+| The same, if a higher user had revoked the demotion's sender (1 in 100,000) | The default counts if no write of the entry stands |
+| A kick ignored an overridden promotion under which its target acted (1 of the 6) | Overridden writes are rivals for *T* |
+| A promotion waited in the queue below its own value, and its target acted on it meanwhile | The check uses the level at which the operation would be queued |
+| A demoted user's fork was overridden, and so authorized others, before the ban of that user was decided | An operation is overridden only at its final level |
+| An overridden promotion authorized although the lower level before it won the register | The third condition of *overridable* |
+
+The other 2 of the 6 were errors of the property: the sender reached the raised threshold on both sides. It now exempts exactly that.
+
+Skipping every undecided write that does not stand was simpler to state. But each revocation then requeued all operations on the users whose levels its target had set:
+`RegisterBenchmark 20000 GAP` counted 605 ms, against 275 without those notices and 213 under the first rules. Now they are sent only if a default reaches the level of the write.
+Canceling every removal whose target has a valid concurrent operation was not built: any fork could then cancel a removal, and no message could be accepted without a resolution.
+
+Open: a user who is promoted concurrently with their join, or by the default, can keep a change although a lower user's closing cancels that join. The promotion confirms no join, for the reason above.
 
 ## What no rule can fix
 
-- **A departed user admits somebody on a fork.** A leave that is concurrent with an invite is one graph, whichever was backdated. If the leave won, a restored server's leave would remove every invitee. A kick of the departed user does cancel the invite.
-- **A backdated closing removes later members of lower levels.** A join that is concurrent with a closing is one graph too. If the join won, no room could be closed.
-- **A rejoin after a ban and an unban loses to a kick from a third side.** No repair causes that any more. But the kick is valid and concurrent with the rejoin, so keeping the rejoin contradicts the guarantee that a kick cancels its target's concurrent changes. This is a choice, not a proof.
+Each row is one graph with two histories. A server sees only the graph, because a hostile one chooses its parents and timestamps. `RegisterLimitTest` and `RegisterMergeTest` fix the chosen result, which is that of the second history.
+
+| Graph | First history | Second history |
+|---|---|---|
+| A leave, concurrent with its sender's invite | The departed user backdated the invite. The invitee must stay out | The leave is backdated, or from a restored server. The invitee must stay |
+| A closing, concurrent with a join | A moderator backdated the closing. The member must stay | An outsider backdated the join. It must fail, or no room could be closed |
+| A self-demotion from 100 and then a ban by a user of at most 100, concurrent with the banned user's promotion of *X* to 100 | The promotion is backdated. *X* must not get 100 | The promotion is a year old, and the other two are backdated, with an accomplice whom the user can promote on the same fork. *X* must keep 100, because nobody may demote an equal |
+| A kick, concurrent with a ban, an unban and a rejoin of its target | The kick came first. Without a split the user is joined | The kick came last. Without a split the user is out |
+| A moderator sets *X* to 0, the default rises to 75, and a user of 75 kicks *X*. Concurrently a user of 60 kicks the moderator, and *X*, who has seen that and the default, acts with 75 | The kick of *X* is backdated. The change of *X*, an equal, must hold | The kick of the moderator is backdated. The higher user's kick must hold. So both hold, although a kick should cancel its target's changes |
+
+In the third row *X* can do all that the former level could. So the other forks of a self-demoted user, such as a second self-demotion that cancels their own changes, add no power, and a rule against them would only improve the count.
+Their backdated join never makes them a member. In the fourth row the stricter result costs the user one more join. The other would lose a confirmed kick, which the moderator cannot repeat for the changes that it should have canceled.

@@ -7,6 +7,6 @@ interface Decisions {
 
     OperationStatus getStatus(int operation);
 
-    /** Returns 32 {@linkplain Operations#getBitIndex bits}. That of an operation is clear only if it is included and not valid. */
+    /** Returns 32 {@linkplain Operations#getBitIndex bits}. That of an operation is clear only if it is included, and undecided or canceled. */
     int getValidBits(int wordIndex);
 }

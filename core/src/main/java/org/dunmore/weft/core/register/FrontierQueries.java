@@ -89,7 +89,7 @@ public final class FrontierQueries {
     }
 
     /** Returns true only if {@code condition} holds for the value of each stored write of an entry. */
-    private boolean hasOnlyValues(int subject, LongPredicate condition) {
+    boolean hasOnlyValues(int subject, LongPredicate condition) {
         int count = 0;
         for (int list = lists.getFirstList(subject, ListKind.VALUES); list != NONE; list = lists.getNextList(list)) {
             for (int index = 0; index < lists.getSize(list); index++) {

@@ -2,12 +2,16 @@ package org.dunmore.weft.core.register;
 
 import static org.dunmore.weft.core.register.Operations.NONE;
 
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.dunmore.weft.core.auth.JoinRule;
+import org.dunmore.weft.core.auth.PowerLevels;
 
 /** The check of docs/registers.md: whether the decisions so far permit an operation. */
 final class OperationCheck {
@@ -108,6 +112,51 @@ final class OperationCheck {
         }
     }
 
+    /**
+     * The final check of {@code operation}, which has passed {@link #checkOperation} with its sender's {@code level}. An undecided base
+     * of its target's level has at most that level, so it cannot replace a value that is too high for {@code operation} itself.
+     */
+    OperationStatus checkInheritedLevels(int operation, long level) {
+        OperationKind kind = operations.getKind(operation);
+        if (level == PowerLevels.INFINITE
+                || (kind != OperationKind.LEVEL && kind.list != ListKind.REMOVALS)
+                || operations.writesOwnLevel(operation)) {
+            return OperationStatus.VALID;
+        }
+        int target = operations.getSubject(operation);
+        boolean isInteger = kind == OperationKind.LEVEL && operations.hasLevel(operation);
+        LongPredicate permitsTarget =
+                targetLevel -> permitsLevelTarget(level, targetLevel, operations.getValue(operation), isInteger);
+        Readings readings = createReadings(operation);
+        if (!permitsTarget.test(readings.readTargetLevel(Subjects.USERS_DEFAULT))
+                && !hasStandingEntry(readings, target)) {
+            return OperationStatus.CANCELED;
+        }
+        IntSortedSet readers = new IntAVLTreeSet(new int[] {operation});
+        while (!readers.isEmpty()) {
+            int reader = readers.lastInt();
+            readers.remove(reader);
+            if (!permitsTarget.test(
+                    createReadings(reader).readTargetLevel(operations.getSubject(reader), readers::add))) {
+                return OperationStatus.CANCELED;
+            }
+        }
+        return OperationStatus.VALID;
+    }
+
+    /** Returns whether the first write that stands in the lineage of the entry of {@code user} is an integer. */
+    private boolean hasStandingEntry(Readings readings, int user) {
+        int write = lineages.skipCanceledWrites(
+                readings.getCitedWrite(user, RegisterField.VALUE), RegisterField.VALUE, false);
+        while (write != NONE
+                && decisions.getStatus(write) != OperationStatus.VALID
+                && checkOperation(write, operations.getInitialLevel(write)) != OperationStatus.VALID) {
+            write = lineages.skipCanceledWrites(
+                    lineages.getPreviousWrite(write, RegisterField.VALUE), RegisterField.VALUE, false);
+        }
+        return operations.hasLevel(write);
+    }
+
     private boolean isStanding(int operation) {
         OperationStatus status = decisions.getStatus(operation);
         if (status != OperationStatus.UNDECIDED) {
@@ -158,8 +207,11 @@ final class OperationCheck {
                         readings.readTargetLevel(subject),
                         operations.getValue(operation),
                         operations.hasLevel(operation));
-        // Any later demotion of the target binds those who use an overridden level, but a lowered default would not.
-        return failsTarget && readings.readTargetLevel(Subjects.USERS_DEFAULT) < level
+        // Any later demotion of the target binds those who use an overridden level, but a lowered default or a winning
+        // base would not.
+        return failsTarget
+                        && readings.readTargetLevel(Subjects.USERS_DEFAULT) < level
+                        && !readings.hasContestedBase(subject)
                 ? OperationStatus.OVERRIDDEN
                 : toStatus(!failsTarget);
     }
@@ -170,7 +222,8 @@ final class OperationCheck {
                 !readings.hasConcurrentWrite(user, ListKind.REMOVALS)
                         && isUnbanned(readings, user)
                         && (hasJoinRule(readings, PUBLIC_RULE)
-                                || (hasJoinRule(readings, INVITE_RULE) && isInvited(readings, user)));
+                                || (hasJoinRule(readings, INVITE_RULE) && isInvited(readings, user))
+                                || isStillJoined(readings, user));
             case KNOCK -> isUnbanned(readings, user) && hasJoinRule(readings, KNOCK_RULE);
             default -> true;
         };
@@ -220,6 +273,19 @@ final class OperationCheck {
         IntPredicate isInvite = write -> operations.hasKind(write, OperationKind.INVITE);
         int base = findAdmittingBase(readings, user, RegisterField.INVITATION, isInvite);
         return isInvite.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, _ -> true);
+    }
+
+    /** Returns whether the reader, a join, returns from a removal that is not valid, to a membership that has not ended otherwise. */
+    private boolean isStillJoined(Readings readings, int user) {
+        int removal = readings.getCitedWrite(user, RegisterField.PRESENCE);
+        if (removal == NONE || decisions.getStatus(removal) == OperationStatus.VALID) {
+            return false;
+        }
+        return readings.listLatestAncestors(user, ListKind.JOINS)
+                .intStream()
+                .anyMatch(join -> !readings.hasRival(user, ListKind.REMOVALS, join, _ -> true)
+                        && !readings.hasRival(user, ListKind.LEAVES, join, readings::followsWrite)
+                        && isStanding(join));
     }
 
     private boolean hasJoinRule(Readings readings, int minValue) {

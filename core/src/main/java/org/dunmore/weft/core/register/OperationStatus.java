@@ -5,5 +5,10 @@ enum OperationStatus {
     VALID,
     CANCELED,
     OVERRIDDEN,
-    UNDECIDED
+    UNDECIDED;
+
+    /** Returns whether the check of a concurrent operation can read a write with this status. */
+    boolean canBeRival() {
+        return this == VALID || this == OVERRIDDEN;
+    }
 }

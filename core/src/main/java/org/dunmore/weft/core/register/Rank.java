@@ -61,7 +61,7 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
     /** Like {@link #compareWith}, for the rank of the {@code decision} of {@code otherOperation}. */
     int compareWithDecision(RegisterGraph graph, int otherOperation, int decision) {
         int bits = decision - VALID_DECISION;
-        int otherSource = (bits >>> SOURCE_SHIFT) + INITIAL_SOURCE;
+        int otherSource = getSource(decision);
         long otherLevel = getLevel(graph.operations, otherOperation, otherSource);
         return level != otherLevel
                 ? Long.compare(otherLevel, level)
@@ -73,7 +73,11 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         return level == other.level && phase == JOIN_PHASE && other.phase == JOIN_PHASE;
     }
 
-    private static long getLevel(Operations operations, int operation, int source) {
+    static int getSource(int decision) {
+        return ((decision - VALID_DECISION) >>> SOURCE_SHIFT) + INITIAL_SOURCE;
+    }
+
+    static long getLevel(Operations operations, int operation, int source) {
         if (source == INITIAL_SOURCE) {
             return operations.getInitialLevel(operation);
         }

@@ -2,6 +2,8 @@ package org.dunmore.weft.core.register;
 
 import static org.dunmore.weft.core.register.Operations.NONE;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -18,6 +20,8 @@ final class Readings {
     // The strictest value of the present reading, and its write.
     private long value;
     private int source;
+
+    private IntConsumer undecidedBaseListener = _ -> {};
 
     private enum Purpose {
         SENDER_LEVEL,
@@ -66,6 +70,12 @@ final class Readings {
         return readEntry(target, Subjects.USERS_DEFAULT, Purpose.TARGET_LEVEL, Operations.NO_LEVEL);
     }
 
+    /** {@code listener} receives each undecided base that is not on its own sender's entry. Must be the last reading. */
+    long readTargetLevel(int target, IntConsumer listener) {
+        undecidedBaseListener = listener;
+        return readTargetLevel(target);
+    }
+
     long readServerLevel(int server) {
         long level = readTargetLevel(Subjects.USERS_DEFAULT);
         for (int user = graph.subjects.getNextUser(server); user != NONE; user = graph.subjects.getNextUser(user)) {
@@ -89,20 +99,51 @@ final class Readings {
 
     /** Returns whether {@code filter} accepts a rival among the writes of {@code subject} of that {@code kind}. */
     boolean hasRival(int subject, ListKind kind, int base, IntPredicate filter) {
+        return hasRival(subject, kind, base, false, filter);
+    }
+
+    private boolean hasRival(int subject, ListKind kind, int base, boolean acceptsOverridden, IntPredicate filter) {
         int list = graph.lists.getFirstList(subject, kind);
         return list != NONE
-                && hasValidWrite(
+                && hasWrite(
                         list,
                         write -> base != NONE && !graph.isAncestor(base, write) && reader.followsWrite(write),
+                        acceptsOverridden,
                         filter);
     }
 
+    /** Returns whether the base of the entry {@code subject} is valid and concurrent with a rival, so that it can still win. */
+    boolean hasContestedBase(int subject) {
+        int base = lineages.skipCanceledWrites(getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, false);
+        return base != NONE
+                && decisions.getStatus(base) == OperationStatus.VALID
+                && hasRival(subject, ListKind.VALUES, base, rival -> !graph.isAncestor(base, rival));
+    }
+
+    /** Returns the writes of that {@code kind} that precede the reader and no other such write, whatever their status. */
+    IntList listLatestAncestors(int subject, ListKind kind) {
+        OperationLists lists = graph.lists;
+        IntList writes = new IntArrayList();
+        for (int list = lists.getFirstList(subject, kind); list != NONE; list = lists.getNextList(list)) {
+            int count = lists.countPrefix(list, reader::followsWrite);
+            if (count > 0) {
+                writes.add(lists.getOperation(list, count - 1));
+            }
+        }
+        graph.ancestry.retainMaximalItems(writes, operations::getEvent);
+        return writes;
+    }
+
+    boolean followsWrite(int write) {
+        return reader.followsWrite(write);
+    }
+
     boolean hasConcurrentWrite(int subject, ListKind kind) {
-        return hasValidWrite(graph.lists.getFirstList(subject, kind), reader::followsWrite, _ -> true);
+        return hasWrite(graph.lists.getFirstList(subject, kind), reader::followsWrite, false, _ -> true);
     }
 
     /** Searches each list between the prefix for which {@code isSkipped} holds and the reader's descendants. */
-    private boolean hasValidWrite(int firstList, IntPredicate isSkipped, IntPredicate filter) {
+    private boolean hasWrite(int firstList, IntPredicate isSkipped, boolean acceptsOverridden, IntPredicate filter) {
         OperationLists lists = graph.lists;
         for (int list = firstList; list != NONE; list = lists.getNextList(list)) {
             int size = lists.getSize(list);
@@ -121,7 +162,12 @@ final class Readings {
                         || !(reader.followsWrite(write) || reader.isConcurrentWith(write))) {
                     break;
                 }
-                if (decisions.getStatus(write) == OperationStatus.VALID && filter.test(write)) {
+                OperationStatus status = decisions.getStatus(write);
+                if ((status == OperationStatus.VALID
+                                || (acceptsOverridden
+                                        && status == OperationStatus.OVERRIDDEN
+                                        && !reader.followsWrite(write)))
+                        && filter.test(write)) {
                     restrictionListener.accept(write);
                     return true;
                 }
@@ -143,8 +189,10 @@ final class Readings {
                 getCitedWrite(subject, RegisterField.VALUE), RegisterField.VALUE, purpose.takesMinimum());
         if (base == NONE || purpose == Purpose.QUEUE_LEVEL || decisions.getStatus(base) != OperationStatus.UNDECIDED) {
             addWrite(base, subject, defaultProperty, purpose);
+        } else if (operations.getSender(base) != subject) {
+            undecidedBaseListener.accept(base);
         }
-        var _ = hasRival(subject, ListKind.VALUES, base, rival -> {
+        var _ = hasRival(subject, ListKind.VALUES, base, purpose == Purpose.TARGET_LEVEL, rival -> {
             long oldValue = value;
             if (operations.getSender(rival) != subject
                     || !(purpose == Purpose.TARGET_LEVEL || reader.writesOwnLevel())) {

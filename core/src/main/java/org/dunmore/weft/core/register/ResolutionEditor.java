@@ -55,8 +55,8 @@ final class ResolutionEditor {
         decisions.set(operation, decision);
         int bitIndex = operations.getBitIndex(operation);
         int word = validBits.get(bitIndex / Integer.SIZE);
-        boolean isValid = Rank.getStatus(decision) == OperationStatus.VALID;
-        validBits.set(bitIndex / Integer.SIZE, isValid ? word | 1 << bitIndex : word & ~(1 << bitIndex));
+        boolean canBeRival = Rank.getStatus(decision).canBeRival();
+        validBits.set(bitIndex / Integer.SIZE, canBeRival ? word | 1 << bitIndex : word & ~(1 << bitIndex));
     }
 
     /** Must be called at most once for each register. {@code winner} may be NONE. */
@@ -168,7 +168,9 @@ final class ResolutionEditor {
             int bitCount = bitIndex % Integer.SIZE + 1;
             int invalidCount =
                     Integer.numberOfLeadingZeros(getValidBits(bitIndex / Integer.SIZE) << (Integer.SIZE - bitCount));
-            if (invalidCount == 0 && operations.getKind(write).writesField(field)) {
+            if (invalidCount == 0
+                    && isValidWrite(write)
+                    && operations.getKind(write).writesField(field)) {
                 return write;
             }
             index -= Math.clamp(invalidCount, 1, bitCount);

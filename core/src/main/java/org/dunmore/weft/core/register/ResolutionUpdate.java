@@ -35,6 +35,10 @@ public final class ResolutionUpdate {
     private final IntArrayList changedEvents;
 
     private final Deque<Notice> notices = new ArrayDeque<>();
+
+    /** Level operations that may have begun or ceased to stand, which concerns the inherited levels of their descendants. */
+    private final IntArrayList changedBases = new IntArrayList();
+
     private final PriorityQueue<Item> queue;
     private final IntSet queuedOperations = new IntOpenHashSet();
 
@@ -110,6 +114,9 @@ public final class ResolutionUpdate {
             toggleEvent(changedEvents.popInt());
         } else if (!notices.isEmpty()) {
             deliverNotice(notices.remove());
+        } else if (!changedBases.isEmpty()) {
+            int write = changedBases.popInt();
+            notifyReaders(operations.getSubject(write), ListKind.TARGET_READERS, new Notice(write, Effect.ANY, false));
         } else if (!queue.isEmpty()) {
             examineItem(queue.remove());
         } else if (!changedWrites.isEmpty()) {
@@ -135,7 +142,7 @@ public final class ResolutionUpdate {
                 editor.setDecision(operation, Rank.NO_DECISION);
                 startOperation(operation);
             } else {
-                if (base.getStatus(operation) == OperationStatus.VALID) {
+                if (base.getStatus(operation).canBeRival()) {
                     reportValidityChange(operation, Effect.RELAXES);
                 }
                 editor.setDecision(operation, Rank.VALID_DECISION);
@@ -200,18 +207,23 @@ public final class ResolutionUpdate {
         OperationCheck check = decisions.equals(latestDecisions)
                 ? latestCheck
                 : new OperationCheck(graph, decisions, new Lineages(graph, decisions), _ -> {});
-        OperationStatus status = check.checkOperation(operation, rank.level());
-        if (status == OperationStatus.VALID && !rank.isConfirmation()) {
-            int source = check.createReadings(operation).findLevelSource(operations.getSender(operation), rank);
-            if (source != rank.source()) {
-                queueNextItem(Rank.createRank(graph, operation, source, false), rank);
-                return;
-            }
+        int source = rank.isConfirmation()
+                ? rank.source()
+                : check.createReadings(operation).findLevelSource(operations.getSender(operation), rank);
+        Rank nextRank = source == rank.source() ? rank : Rank.createRank(graph, operation, source, false);
+        // A promotion that its sender's lower level forbids must not stay undecided, or its target would act on it.
+        OperationStatus status = check.checkOperation(operation, nextRank.level());
+        if (status != OperationStatus.CANCELED && source != rank.source()) {
+            queueNextItem(nextRank, rank);
+            return;
+        }
+        if (status == OperationStatus.VALID) {
+            status = check.checkInheritedLevels(operation, rank.level());
         }
         int oldDecision = editor.getDecision(operation);
         if (Rank.getStatus(oldDecision) != status || rank.compareWithDecision(graph, operation, oldDecision) != 0) {
             retractDecision(operation);
-            if (status == OperationStatus.VALID) {
+            if (status.canBeRival()) {
                 reportValidityChange(operation, Effect.RESTRICTS);
             }
         }
@@ -243,7 +255,7 @@ public final class ResolutionUpdate {
         if (kind.canRevoke() || kind.canAdmit() || kind == OperationKind.KNOCK) {
             notices.add(new Notice(operation, Effect.ANY, false));
         }
-        if (Rank.getStatus(decision) == OperationStatus.VALID) {
+        if (Rank.getStatus(decision).canBeRival()) {
             reportValidityChange(operation, Effect.RELAXES);
         }
     }
@@ -313,7 +325,10 @@ public final class ResolutionUpdate {
         boolean keepsDecision = (effect == Effect.RESTRICTS && decision == Rank.CANCELED_DECISION)
                 || (effect == Effect.RELAXES && decision == Rank.VALID_DECISION);
         boolean canAdmit = operations.getKind(reader).canAdmit();
-        if ((keepsDecision && !canAdmit) || latestDecisions.getStatus(reader) != OperationStatus.UNDECIDED) {
+        boolean hidesDefault = operations.getKind(reader) == OperationKind.LEVEL
+                && mayDefaultReach(Rank.getLevel(operations, reader, Rank.getSource(decision)));
+        if ((keepsDecision && !canAdmit && !hidesDefault)
+                || latestDecisions.getStatus(reader) != OperationStatus.UNDECIDED) {
             return;
         }
         if (!keepsDecision) {
@@ -322,6 +337,13 @@ public final class ResolutionUpdate {
         // Whether the reader stands before its decision can change even if that decision does not.
         if (canAdmit) {
             notices.add(new Notice(reader, effect, false));
+        } else if (hidesDefault) {
+            changedBases.add(reader);
         }
+    }
+
+    /** Returns false only if the default level is below {@code level} in every reading. */
+    private boolean mayDefaultReach(long level) {
+        return level <= 0 || !new FrontierQueries(graph).hasOnlyValues(Subjects.USERS_DEFAULT, value -> value < level);
     }
 }

@@ -51,6 +51,7 @@ final class ReferenceRegisters {
         SENDER,
         QUEUE,
         TARGET,
+        INHERITED,
         REQUIRED,
         OLD_VALUE
     }
@@ -240,11 +241,19 @@ final class ReferenceRegisters {
 
     private void examineItem(Item item, PriorityQueue<Item> queue) {
         Operation operation = item.operation;
-        Status status = checkOperation(operation, item.level);
-        long level = readValue(operation, operation.sender, Purpose.QUEUE);
-        if (status == Status.VALID && !item.isConfirmation && level < item.level) {
+        long level = item.isConfirmation
+                ? item.level
+                : Math.min(item.level, readValue(operation, operation.sender, Purpose.QUEUE));
+        Status status = checkOperation(operation, level);
+        if (status != Status.CANCELED && level < item.level) {
             queue.add(new Item(operation, level, false));
             return;
+        }
+        if (status == Status.VALID
+                && (operation.change.isRemoval() || operation.kind == Kind.LEVEL)
+                && !operation.target.equals(operation.sender)
+                && !permitsTarget(operation, item.level, readFinalTargetLevel(operation))) {
+            status = Status.CANCELED;
         }
         statuses.put(operation, status);
         Operation join = operation.cited.get("presence" + operation.target);
@@ -290,10 +299,28 @@ final class ReferenceRegisters {
         if (!passes || reader.kind != Kind.LEVEL || reader.target.equals(reader.sender)) {
             return passes ? Status.VALID : Status.CANCELED;
         }
-        long targetLevel = readValue(reader, reader.target, Purpose.TARGET);
-        return targetLevel < level || (targetLevel == level && reader.value == level && !reader.isNull())
-                ? Status.VALID
-                : exceeds.test(USERS_DEFAULT) ? Status.OVERRIDDEN : Status.CANCELED;
+        if (permitsTarget(reader, level, readValue(reader, reader.target, Purpose.TARGET))) {
+            return Status.VALID;
+        }
+        Operation base = reader.findInLineage(reader.target, write -> isValid(write) || !statuses.containsKey(write));
+        boolean isContested =
+                isValid(base) && !streamRivals(reader, reader.target, base).allMatch(base::isAncestorOf);
+        return exceeds.test(USERS_DEFAULT) && !isContested ? Status.OVERRIDDEN : Status.CANCELED;
+    }
+
+    private long readFinalTargetLevel(Operation reader) {
+        Operation entry = reader.findInLineage(reader.target, this::isStanding);
+        return Math.max(
+                readValue(reader, reader.target, Purpose.INHERITED),
+                entry == null || entry.isNull() ? readValue(reader, USERS_DEFAULT, Purpose.TARGET) : -INFINITE);
+    }
+
+    private static boolean permitsTarget(Operation operation, long level, long targetLevel) {
+        return targetLevel < level
+                || (targetLevel == level
+                        && operation.kind == Kind.LEVEL
+                        && operation.value == level
+                        && !operation.isNull());
     }
 
     private static Stream<String> streamSealedEntries(String stateKey) {
@@ -311,8 +338,23 @@ final class ReferenceRegisters {
                                         join,
                                         "invitation" + join.sender,
                                         write -> hasKind(write, Kind.INVITE),
-                                        rival -> rival.change.isRemoval())))
+                                        rival -> rival.change.isRemoval()))
+                        || isStillJoined(join))
                 && streamRivals(join, "presence" + join.sender, join).noneMatch(rival -> rival.change.isRemoval());
+    }
+
+    private boolean isStillJoined(Operation join) {
+        String presence = "presence" + join.sender;
+        List<Operation> earlierJoins = operations.stream()
+                .filter(other ->
+                        other.kind == Kind.JOIN && other.sender.equals(join.sender) && other.isAncestorOf(join))
+                .toList();
+        return hasKind(join.cited.get(presence), Kind.KICK, Kind.BAN)
+                && !isValid(join.cited.get(presence))
+                && earlierJoins.stream()
+                        .anyMatch(latest -> earlierJoins.stream().noneMatch(latest::isAncestorOf)
+                                && streamRivals(join, presence, latest).noneMatch(rival -> rival.isAncestorOf(join))
+                                && isStanding(latest));
     }
 
     private boolean isUnbanned(Operation reader) {
@@ -345,17 +387,22 @@ final class ReferenceRegisters {
     }
 
     private LongStream streamReading(Operation reader, String entry, Purpose purpose) {
-        boolean omitsOwnWrites =
-                purpose == Purpose.TARGET || (reader.kind == Kind.LEVEL && reader.target.equals(reader.sender));
+        boolean isTarget = purpose == Purpose.TARGET || purpose == Purpose.INHERITED;
+        boolean omitsOwnWrites = isTarget || (reader.kind == Kind.LEVEL && reader.target.equals(reader.sender));
         boolean acceptsOverridden = purpose == Purpose.SENDER || purpose == Purpose.QUEUE;
         Operation base = reader.findInLineage(
                 entry,
                 write -> statuses.get(write) != Status.CANCELED
                         && (acceptsOverridden || statuses.get(write) != Status.OVERRIDDEN));
-        return Stream.concat(
+        Stream<Operation> overridden = operations.stream()
+                .filter(write -> isTarget
+                        && statuses.get(write) == Status.OVERRIDDEN
+                        && write.target.equals(entry)
+                        && write.node.isConcurrentWith(reader.node));
+        LongStream reading = Stream.concat(
                         Stream.of(base)
                                 .filter(_ -> base == null || purpose == Purpose.QUEUE || statuses.containsKey(base)),
-                        streamRivals(reader, entry, base)
+                        Stream.concat(streamRivals(reader, entry, base), overridden)
                                 .filter(rival -> !omitsOwnWrites || !rival.sender.equals(entry)))
                 .flatMapToLong(write -> {
                     if (write != null && !write.isNull()) {
@@ -369,6 +416,11 @@ final class ReferenceRegisters {
                     }
                     return LongStream.of(getDefault(entry));
                 });
+        boolean inherits = purpose == Purpose.INHERITED
+                && base != null
+                && !statuses.containsKey(base)
+                && !base.sender.equals(entry);
+        return inherits ? LongStream.concat(reading, streamReading(base, entry, purpose)) : reading;
     }
 
     private Stream<Operation> streamRivals(Operation reader, String register, Operation base) {

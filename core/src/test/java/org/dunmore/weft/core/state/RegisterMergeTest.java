@@ -31,24 +31,14 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.register.RightCheck;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Merges that the replays of earlier versions get wrong, and the limits of docs/moderation.md. The seed selects the event IDs. */
-@ParameterizedClass
-@ValueSource(ints = {1, 2, 3, 4, 5, 6})
-class RegisterMergeTest {
+/** Merges that the replays of earlier versions get wrong, and the limits of docs/moderation.md. */
+class RegisterMergeTest extends RegisterRoomFixture {
     private static final String NEWCOMER = "@newcomer:n";
     private static final String GUEST = "@guest:o";
 
-    private final RegisterHistory room;
-
-    /** A public room that all users but {@code SECOND_MODERATOR} have joined. */
-    private final int base;
-
     RegisterMergeTest(int seed) {
-        room = new RegisterHistory(RoomVersion.WEFT_2, seed);
-        base = room.admitUsers("public", user -> !user.equals(SECOND_MODERATOR));
+        super(seed);
     }
 
     @Test
@@ -417,30 +407,8 @@ class RegisterMergeTest {
         assertThat(checkRight(promoted, MEMBER).isContested()).isTrue();
     }
 
-    private int forkBase(RegisterChange... changes) {
-        return room.appendChain(base, changes);
-    }
-
     /** Checks a message after {@code frontier} that no state event follows. */
     private RightCheck checkRight(int frontier, String sender) {
         return room.graph.createRightCheck(frontier, sender, room.frontier, _ -> false);
-    }
-
-    private void assertLevels(Map<String, Integer> expected) {
-        expected.forEach(
-                (user, level) -> assertThat(room.getState().getPowerLevels().getUserLevel(user))
-                        .as(user)
-                        .isEqualTo((long) level));
-    }
-
-    private void assertMembership(String user, Membership expected) {
-        assertThat(room.getState().getMembership(user)).as(user).isEqualTo(expected);
-    }
-
-    /** Asserts that exactly the events with these {@code frontiersAfter} are canceled. */
-    private void assertCanceled(Integer... frontiersAfter) {
-        assertThat(room.getState().listNewlyCanceled(RoomState.EMPTY))
-                .map(StateEvent::getFrontierAfter)
-                .containsExactly(frontiersAfter);
     }
 }

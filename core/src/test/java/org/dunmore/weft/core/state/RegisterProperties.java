@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.state.RegisterChange.Kind;
@@ -44,6 +45,8 @@ final class RegisterProperties {
         /** After a ban by the creator, or by the lowest user who may, the forks of its target change nothing. */
         CREATOR_BAN,
         ANY_BAN,
+        /** Like ANY_BAN, for a target who has not changed their own level. */
+        BAN_WITHOUT_SELF_DEMOTION,
         /** Forks neither demote nor remove another user who has at least their sender's level. */
         LEVEL_PROTECTION,
         MEMBER_PROTECTION
@@ -92,12 +95,16 @@ final class RegisterProperties {
 
     static Map<Property, List<String>> collectViolations(RoomVersion version, int seedCount, boolean hasForks) {
         Map<Property, List<String>> examples = new EnumMap<>(Property.class);
+        List<Map<Property, String>> violationsBySeed = IntStream.range(0, seedCount)
+                .parallel()
+                .mapToObj(seed -> new RegisterProperties(version, seed, hasForks).violations)
+                .toList();
         for (int seed = 0; seed < seedCount; seed++) {
             String prefix = " at seed " + seed + ", hasForks=" + hasForks + ": ";
-            new RegisterProperties(version, seed, hasForks)
-                    .violations.forEach(
-                            (property, example) -> examples.computeIfAbsent(property, _ -> new ArrayList<>())
-                                    .add(property + prefix + example));
+            violationsBySeed
+                    .get(seed)
+                    .forEach((property, example) -> examples.computeIfAbsent(property, _ -> new ArrayList<>())
+                            .add(property + prefix + example));
         }
         return examples;
     }
@@ -127,9 +134,25 @@ final class RegisterProperties {
             boolean isDemoted = concurrent.stream()
                     .anyMatch(other -> other.isEntry()
                             && !other.sender().equals(change.sender())
-                            && !ancestors.applyChange(other).permitsSender(change));
+                            && !ancestors.applyChange(other).permitsSender(change)
+                            && !reachesThreshold(node, other, ancestors, concurrent));
             recordViolation(isRemoved || (isSupported && isDemoted), Property.REVOCATION, node);
         }
+    }
+
+    /** Returns whether the sender of {@code node} reached {@code threshold} on its own side, and by a valid concurrent promotion too. */
+    private boolean reachesThreshold(
+            Node node, RegisterChange threshold, RegisterValues ancestors, List<RegisterChange> concurrent) {
+        RegisterChange change = node.changes().getFirst();
+        RoomState before = history.graph.getState(history.graph.getEvent(node.index()).frontierBefore);
+        return threshold.kind() == Kind.THRESHOLD
+                && before.getPowerLevels().getUserLevel(change.sender()) >= (Integer) threshold.value()
+                && concurrent.stream()
+                        .filter(other -> other.kind() == Kind.LEVEL)
+                        .anyMatch(promotion -> ancestors
+                                .applyChange(threshold)
+                                .applyChange(promotion)
+                                .permitsSender(change));
     }
 
     private void checkLoss(Node node, RegisterValues healed) {
@@ -178,11 +201,17 @@ final class RegisterProperties {
                 .filter(user -> healed.permitsChange(banUser(user, attacker)))
                 .min(Comparator.comparingLong(healed::getValue))
                 .orElseThrow();
+        boolean hasSelfDemotion = history.nodes.stream()
+                .flatMap(node -> node.changes().stream())
+                .anyMatch(change -> change.isEntry()
+                        && change.sender().equals(attacker)
+                        && change.target().equals(attacker));
         for (Property property : List.of(Property.CREATOR_BAN, Property.ANY_BAN)) {
             history.runAndRollBack(() -> {
                 history.appendAfterAll(banUser(property == Property.CREATOR_BAN ? CREATOR : lowestSender, attacker));
-                recordViolation(
-                        !RegisterValues.readState(history).hasSameValues(appendForks(attacker)), property, attacker);
+                boolean hasChanged = !RegisterValues.readState(history).hasSameValues(appendForks(attacker));
+                recordViolation(hasChanged, property, attacker);
+                recordViolation(hasChanged && !hasSelfDemotion, Property.BAN_WITHOUT_SELF_DEMOTION, attacker);
             });
         }
     }

@@ -13,27 +13,31 @@ import org.junit.jupiter.api.Test;
 class RegisterPropertyTest {
     private static final int SEED_COUNT = 1000;
 
+    /** With fewer, the sampling error of LOST_REMOVAL exceeds the difference between the versions. */
+    private static final int COMPARISON_SEED_COUNT = 10_000;
+
+    /** Most violations of these follow from the protection of higher users, which both versions have. */
+    private static final Set<Property> SHARED_VIOLATIONS = Set.of(Property.LOST_REMOVAL, Property.JOIN_SUPPORT);
+
     @Test
-    void violatesPropertiesHalfAsOftenAsTheRankedReplayOnHonestHistories() {
+    void violatesEveryPropertyLessOftenThanTheRankedReplayOnHonestHistories() {
         Map<Property, List<String>> ranked =
-                RegisterProperties.collectViolations(RoomVersion.WEFT_1, SEED_COUNT, false);
+                RegisterProperties.collectViolations(RoomVersion.WEFT_1, COMPARISON_SEED_COUNT, false);
 
         Map<Property, List<String>> registers =
-                RegisterProperties.collectViolations(RoomVersion.WEFT_2, SEED_COUNT, false);
-        // These two improve by 14% and 27%, which is within the sampling error of SEED_COUNT histories.
-        registers.keySet().removeAll(Set.of(Property.LOST_REMOVAL, Property.JOIN_SUPPORT));
+                RegisterProperties.collectViolations(RoomVersion.WEFT_2, COMPARISON_SEED_COUNT, false);
 
-        assertThat(registers)
-                .allSatisfy((property, examples) -> assertThat(examples.size())
-                        .as("%s", property)
-                        .isLessThanOrEqualTo(
-                                ranked.getOrDefault(property, List.of()).size() / 2));
+        assertThat(registers.get(Property.REVOCATION)).isNull();
+        registers.forEach((property, examples) -> assertThat(examples.size())
+                .as("%s", property)
+                .isLessThan(ranked.getOrDefault(property, List.of()).size()
+                        / (SHARED_VIOLATIONS.contains(property) ? 1 : 2)));
     }
 
     @Test
-    void forksChangeNothingAfterABanByTheCreator() {
+    void forksChangeNothingAfterABanByTheCreatorOrOfAUserWithoutASelfDemotion() {
         assertThat(RegisterProperties.collectViolations(RoomVersion.WEFT_2, SEED_COUNT, true)
-                        .get(Property.CREATOR_BAN))
-                .isNull();
+                        .keySet())
+                .doesNotContain(Property.CREATOR_BAN, Property.BAN_WITHOUT_SELF_DEMOTION);
     }
 }

@@ -1,0 +1,95 @@
+package org.dunmore.weft.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.core.state.RegisterChange.ADMIN;
+import static org.dunmore.weft.core.state.RegisterChange.BYSTANDER;
+import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
+import static org.dunmore.weft.core.state.RegisterChange.DEPUTY;
+import static org.dunmore.weft.core.state.RegisterChange.MEMBER;
+import static org.dunmore.weft.core.state.RegisterChange.MODERATOR;
+import static org.dunmore.weft.core.state.RegisterChange.USERS_DEFAULT;
+import static org.dunmore.weft.core.state.RegisterChange.banUser;
+import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
+import static org.dunmore.weft.core.state.RegisterChange.kickUser;
+import static org.dunmore.weft.core.state.RegisterChange.leaveRoom;
+import static org.dunmore.weft.core.state.RegisterChange.setLevel;
+import static org.dunmore.weft.core.state.RegisterChange.setTopic;
+import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.junit.jupiter.api.Test;
+
+/** Graphs that stand for two histories with opposite expected results (journal/registers.md), and the remedies. */
+class RegisterLimitTest extends RegisterRoomFixture {
+    RegisterLimitTest(int seed) {
+        super(seed);
+    }
+
+    /** The alternative lets ADMIN demote an equal with a backdated self-demotion and an accomplice's ban. */
+    @Test
+    void promotionToTheSendersLevelSurvivesAConcurrentSelfDemotionAndBan() {
+        forkBase(setLevel(ADMIN, MEMBER, 100), banUser(MEMBER, BYSTANDER));
+        forkBase(setLevel(ADMIN, ADMIN, 0), banUser(MODERATOR, ADMIN));
+
+        assertThat(room.getState().getPowerLevels().getUserLevel(MEMBER)).isEqualTo(100);
+        assertMembership(BYSTANDER, Membership.BAN);
+        assertMembership(ADMIN, Membership.BAN);
+    }
+
+    @Test
+    void backdatedJoinOfASelfDemotedUserLosesToTheBan() {
+        forkBase(setLevel(ADMIN, ADMIN, 0), banUser(MODERATOR, ADMIN));
+        forkBase(leaveRoom(ADMIN), joinRoom(ADMIN), banUser(ADMIN, BYSTANDER));
+
+        assertMembership(ADMIN, Membership.BAN);
+        assertMembership(BYSTANDER, Membership.JOIN);
+    }
+
+    @Test
+    void banOrDemotionFromAboveTheFormerLevelBindsASelfDemotedUser() {
+        forkBase(
+                setLevel(DEPUTY, DEPUTY, 10),
+                banUser(ADMIN, DEPUTY),
+                setLevel(MODERATOR, MODERATOR, 10),
+                setLevel(ADMIN, MODERATOR, 0));
+
+        assertCanceled(
+                forkBase(setLevel(DEPUTY, MEMBER, 75)),
+                forkBase(setLevel(DEPUTY, DEPUTY, 0)),
+                forkBase(setLevel(MODERATOR, BYSTANDER, 50)));
+    }
+
+    @Test
+    void kickBesideARejoinActsAsIfItCameLastAndPermitsAnotherJoin() {
+        RegisterChange kick = kickUser(MODERATOR, BYSTANDER);
+        RegisterChange[] rejoin = {banUser(DEPUTY, BYSTANDER), unbanUser(ADMIN, BYSTANDER), joinRoom(BYSTANDER)};
+        room.runAndRollBack(() -> {
+            room.appendChain(forkBase(kick), rejoin);
+            assertMembership(BYSTANDER, Membership.JOIN);
+        });
+        room.runAndRollBack(() -> {
+            room.appendChain(forkBase(rejoin), kick);
+            assertMembership(BYSTANDER, Membership.LEAVE);
+        });
+
+        forkBase(kick);
+        forkBase(rejoin);
+        assertMembership(BYSTANDER, Membership.LEAVE);
+
+        room.appendAfterAll(joinRoom(BYSTANDER));
+        assertMembership(BYSTANDER, Membership.JOIN);
+    }
+
+    /** Canceling the kick lets the lower BYSTANDER undo it. Canceling the topic lets DEPUTY undo an equal's change. */
+    @Test
+    void kickAndChangeBothHoldIfALowerUserCancelsTheEntryThatKeptTheTargetBelowTheDefault() {
+        int shared = forkBase(setLevel(CREATOR, BYSTANDER, 60));
+        int entry = room.appendChain(shared, setLevel(MODERATOR, MEMBER, 0));
+        int raised = room.appendChain(entry, setLevel(CREATOR, USERS_DEFAULT, 75));
+        room.appendChain(shared, kickUser(BYSTANDER, MODERATOR));
+        room.appendAfterAll(setTopic(MEMBER));
+        room.appendChain(raised, setTopic(DEPUTY), kickUser(DEPUTY, MEMBER));
+
+        assertCanceled(entry);
+    }
+}
