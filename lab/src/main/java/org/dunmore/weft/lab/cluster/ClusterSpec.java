@@ -93,7 +93,10 @@ public final class ClusterSpec {
         for (Link link : links) {
             Set<String> pair = Set.of(link.firstSite(), link.secondSite());
             requireField(
-                    sites.keySet().containsAll(pair), "a link between %s, but only the sites %s", pair, sites.keySet());
+                    pair.stream().allMatch(site -> sites.containsKey(site) || site.equals(Link.OUTSIDE)),
+                    "a link between %s, but only the sites %s",
+                    pair,
+                    sites.keySet());
             requireField(linkedPairs.add(pair), "two links between %s", pair);
         }
     }

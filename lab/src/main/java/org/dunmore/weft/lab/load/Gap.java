@@ -16,8 +16,9 @@ public record Gap(
         long compressedBodyBytes,
         long liveEventCount,
         int straddlingRoomCount,
-        List<LinkLoad> linkLoads) {
-    private static final int COPY_BYTES_PER_EVENT = 18;
+        List<LinkLoad> linkLoads,
+        SiteDemands demands) {
+    static final int COPY_BYTES_PER_EVENT = 18;
     private static final double PERMITTED_COPIES = 1.25;
     private static final int PERMITTED_BYTES_PER_ROOM = 5000;
     private static final int PERMITTED_BYTES_PER_LIVE_EVENT = 500;
@@ -50,7 +51,8 @@ public record Gap(
                 straddlingRoomCount,
                 IntStream.range(0, linkLoads.size())
                         .mapToObj(direction -> linkLoads.get(direction).addHost(other.linkLoads.get(direction)))
-                        .toList());
+                        .toList(),
+                demands.addHost(other.demands));
     }
 
     /** Returns the limit on the size of one copy. */
@@ -60,9 +62,8 @@ public record Gap(
 
     /** Returns the size of what the widest paths carry in {@code direction}. All text is taken to compress alike. */
     public long getCopyBytes(int direction) {
-        double compressionRatio = bodyBytes == 0 ? 1 : (double) compressedBodyBytes / bodyBytes;
         LinkLoad load = linkLoads.get(direction);
-        return Math.round(compressionRatio * load.bodyBytes) + COPY_BYTES_PER_EVENT * load.eventCount;
+        return Math.round(getCompressionRatio() * load.bodyBytes) + COPY_BYTES_PER_EVENT * load.eventCount;
     }
 
     /** Returns the limit on the bytes across a healed cut, both ways. */
@@ -81,5 +82,9 @@ public record Gap(
         return PERMITTED_COPIES * copyBytes
                 + PERMITTED_BYTES_PER_ROOM * roomCount
                 + PERMITTED_BYTES_PER_LIVE_EVENT * eventCount;
+    }
+
+    double getCompressionRatio() {
+        return bodyBytes == 0 ? 1 : (double) compressedBodyBytes / bodyBytes;
     }
 }

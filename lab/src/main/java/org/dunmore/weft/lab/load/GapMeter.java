@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.dunmore.weft.lab.network.Flow;
 import org.dunmore.weft.lab.network.LinkTable;
@@ -40,6 +42,11 @@ public final class GapMeter {
     }
 
     private final Population population;
+    private final LongSupplier getNowMicros;
+
+    /** The events since {@link #reconnectionMicros}, by room and origin. */
+    private final Map<Holders, Volume> liveVolumes = new HashMap<>();
+
     private final Map<Holders, Volume> volumes = new HashMap<>();
 
     /** The entry of {@link #volumes} that a new event adds to, by room index and origin. */
@@ -57,8 +64,10 @@ public final class GapMeter {
     private long liveEventCount;
     private Topology topology;
     private boolean hasReconnected;
+    private long reconnectionMicros;
 
-    public GapMeter(Population population) {
+    public GapMeter(Population population, LongSupplier getNowMicros) {
+        this.getNowMicros = getNowMicros;
         this.population = population;
         reconnectedEventCounts = new long[population.rooms().size()];
         topology = new Topology(population);
@@ -66,7 +75,10 @@ public final class GapMeter {
     }
 
     public synchronized void changeTopology(Topology next) {
-        hasReconnected = hasReconnected || next.hasLinkAbsentFrom(topology);
+        if (!hasReconnected && next.hasLinkAbsentFrom(topology)) {
+            hasReconnected = true;
+            reconnectionMicros = getNowMicros.getAsLong();
+        }
         topology = next;
         assignVolumes();
     }
@@ -97,7 +109,12 @@ public final class GapMeter {
         if (volume != null) {
             volume.addEvents(1, line.length);
         }
-        reconnectedEventCounts[room] += hasReconnected ? 1 : 0;
+        if (hasReconnected) {
+            reconnectedEventCounts[room]++;
+            liveVolumes
+                    .computeIfAbsent(new Holders(room, Set.of(server)), _ -> new Volume())
+                    .addEvents(1, line.length);
+        }
         if (dividedRooms.get(room)) {
             missingEventCount++;
             block.writeBytes(line);
@@ -115,19 +132,62 @@ public final class GapMeter {
     public Gap takeGap(LinkTable links) {
         compressBlock(1);
         synchronized (this) {
+            SiteDemands demands = takeDemands(links);
             Gap gap = new Gap(
                     missingEventCount,
                     bodyBytes,
                     compressedBodyBytes,
                     liveEventCount,
                     straddlingRooms.cardinality(),
-                    takeLinkLoads(links));
+                    takeLinkLoads(links),
+                    demands);
             if (dividedRooms.isEmpty()) {
                 missingEventCount = bodyBytes = compressedBodyBytes = liveEventCount = 0;
                 straddlingRooms.clear();
             }
             return gap;
         }
+    }
+
+    private SiteDemands takeDemands(LinkTable links) {
+        double liveSeconds = Math.max(1, (getNowMicros.getAsLong() - reconnectionMicros) / 1e6);
+        SiteDemands demands = links.getDirections().isEmpty()
+                ? new SiteDemands(List.of(), List.of(), Set.of())
+                : new SiteDemands(
+                        listDemands(volumes, 1, links),
+                        listDemands(liveVolumes, liveSeconds, links),
+                        listContacts(links));
+        liveVolumes.clear();
+        return demands;
+    }
+
+    private List<SiteDemands.Demand> listDemands(Map<Holders, Volume> sources, double divisor, LinkTable links) {
+        List<SiteDemands.Demand> demands = new ArrayList<>();
+        sources.forEach((holders, volume) -> {
+            if (volume.eventCount > 0) {
+                List<Integer> members = population.rooms().get(holders.room).servers();
+                demands.add(new SiteDemands.Demand(
+                        holders.servers.stream().map(links::getSite).collect(Collectors.toSet()),
+                        WidestPathTree.listEdges(members, holders.servers, topology, links).stream()
+                                .map(edge -> links.getSite(edge.target()))
+                                .collect(Collectors.toSet()),
+                        volume.eventCount / divisor,
+                        volume.bodyBytes / divisor));
+            }
+        });
+        return demands;
+    }
+
+    private Set<List<String>> listContacts(LinkTable links) {
+        Set<List<String>> contacts = new HashSet<>();
+        for (int source = 0; source < population.serverCount(); source++) {
+            for (int target = 0; target < population.serverCount(); target++) {
+                if (topology.isLinked(source, target) && links.getMegabitsPerSecond(source, target) > 0) {
+                    contacts.add(List.of(links.getSite(source), links.getSite(target)));
+                }
+            }
+        }
+        return contacts;
     }
 
     private List<Gap.LinkLoad> takeLinkLoads(LinkTable links) {
@@ -163,8 +223,7 @@ public final class GapMeter {
             List<Integer> members = population.rooms().get(holders.room).servers();
             for (ServerPair edge : WidestPathTree.listEdges(members, holders.servers, topology, links)) {
                 reachedServers.add(edge.target());
-                int direction = links.findDirection(edge.source(), edge.target());
-                if (direction != LinkTable.NO_LINK) {
+                for (int direction : links.findPath(edge.source(), edge.target())) {
                     linkVolumes.get(direction).addEvents(volume.eventCount, volume.bodyBytes);
                 }
             }

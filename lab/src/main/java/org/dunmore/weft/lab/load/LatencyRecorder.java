@@ -50,7 +50,7 @@ public final class LatencyRecorder {
     private final LongSupplier getNowMicros;
     private final Histogram[][] histograms = new Histogram[Metric.values().length][Phase.values().length];
     private final Map<SideDeliveries.Side, SideDeliveries> sides = new LinkedHashMap<>();
-    private LinkTable links = new LinkTable(Map.of(), List.of(), Set.of());
+    private LinkTable links = new LinkTable(0, Map.of(), List.of(), Set.of());
     private volatile Epoch current;
 
     public LatencyRecorder(LongSupplier getNowMicros, Topology topology) {

@@ -12,10 +12,8 @@ public final class SideDeliveries {
     public record Side(List<Integer> servers, long boundMillis) {
         static Side createSide(List<Integer> servers, LinkTable links) {
             double roundTripMillis = servers.stream()
-                    .flatMapToInt(source -> servers.stream().mapToInt(target -> links.findDirection(source, target)))
-                    .filter(direction -> direction != LinkTable.NO_LINK)
-                    .mapToDouble(
-                            direction -> links.getDirections().get(direction).roundTripMillis())
+                    .flatMapToDouble(
+                            source -> servers.stream().mapToDouble(target -> links.getRoundTripMillis(source, target)))
                     .max()
                     .orElse(0);
             return new Side(servers, MIN_BOUND_MILLIS + Math.round(roundTripMillis));

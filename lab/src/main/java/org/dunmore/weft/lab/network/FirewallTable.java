@@ -51,7 +51,7 @@ record FirewallTable(List<String> commandPrefix, String name) {
                     .filter(flow -> !flow.sources().isEmpty())
                     .flatMap(buildMatches)
                     .toList()) {
-                script.append("add rule ip %s flows %s counter name flow_%d accept\n".formatted(name, match, index));
+                script.append("add rule ip %s flows %s counter name flow_%d\n".formatted(name, match, index));
             }
         }
         runScript(script.toString());

@@ -1,7 +1,7 @@
 package org.dunmore.weft.lab.network;
 
 /**
- * One link that all traffic between two sites shares.
+ * One link that all traffic between two sites shares. If one of them is {@link #OUTSIDE}, it is the uplink of the other.
  *
  * @param megabitsPerSecond the rate from {@code firstSite} to {@code secondSite}, in IP bytes
  * @param lossPercent the probability that a packet is lost, in each direction
@@ -13,6 +13,9 @@ public record Link(
         double megabitsPerSecond,
         double reverseMegabitsPerSecond,
         double lossPercent) {
+    /** Stands for every server that is not in the link's other site. */
+    public static final String OUTSIDE = "*";
+
     public Link {
         if (firstSite.equals(secondSite)) {
             throw new IllegalArgumentException("link joins site '" + firstSite + "' to itself");
@@ -35,5 +38,9 @@ public record Link(
     public Link reverse() {
         return new Link(
                 secondSite, firstSite, roundTripMillis, reverseMegabitsPerSecond, megabitsPerSecond, lossPercent);
+    }
+
+    boolean joinsSites(String first, String second) {
+        return firstSite.equals(first) && secondSite.equals(second);
     }
 }

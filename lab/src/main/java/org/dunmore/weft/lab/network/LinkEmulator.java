@@ -1,23 +1,25 @@
 package org.dunmore.weft.lab.network;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A process that reads IPv4 packets from a TUN device and writes them back when their link delivers them. The second
- * octets of a packet's addresses name its sites. Arguments: the loss seed, then a {@link #formatArgument} for each
- * direction of each link. A line of standard input in that format changes a direction.
+ * A process that reads IPv4 packets from a TUN device and writes them back when their links deliver them. The second
+ * octets of a packet's addresses name its sites. The argument is the loss seed. Standard input has a {@link
+ * #formatDirection} for each direction, then a {@link #formatPath} for each pair of sites, then an empty line. Further
+ * lines change a direction.
  */
 public final class LinkEmulator {
     static final String DEVICE = "links";
@@ -28,7 +30,7 @@ public final class LinkEmulator {
     private static final int DESTINATION_SITE_OFFSET = 17;
     private static final long START_NANOS = System.nanoTime();
 
-    private record Packet(byte[] bytes, long arrivalNanos) implements Delayed {
+    private record Packet(byte[] bytes, List<Integer> remainingPath, long arrivalNanos) implements Delayed {
         @Override
         public long getDelay(TimeUnit unit) {
             return unit.convert(arrivalNanos - getElapsedNanos(), TimeUnit.NANOSECONDS);
@@ -40,14 +42,29 @@ public final class LinkEmulator {
         }
     }
 
-    private LinkEmulator() {}
+    private final SplittableRandom random;
+    private final Map<Integer, LinkQueue> queuesByDirection = new HashMap<>();
+    private final Map<Integer, List<Integer>> paths = new HashMap<>();
 
-    static String formatArgument(int sourceOctet, int destinationOctet, Link link) {
-        return getQueueKey(sourceOctet, destinationOctet) + "," + link.roundTripMillis() + ","
-                + link.megabitsPerSecond() + "," + link.lossPercent();
+    /** Bounded by the links: each direction holds its queue and the packets in flight. */
+    private final DelayQueue<Packet> inFlight = new DelayQueue<>();
+
+    private LinkEmulator(long lossSeed) {
+        random = new SplittableRandom(lossSeed);
     }
 
-    private static int getQueueKey(int sourceOctet, int destinationOctet) {
+    static String formatDirection(int direction, Link link) {
+        return "direction,%d,%s,%s,%s\n"
+                .formatted(direction, link.roundTripMillis(), link.megabitsPerSecond(), link.lossPercent());
+    }
+
+    static String formatPath(int sourceOctet, int destinationOctet, List<Integer> directions) {
+        return directions.stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",", "path," + getPathKey(sourceOctet, destinationOctet) + ",", "\n"));
+    }
+
+    private static int getPathKey(int sourceOctet, int destinationOctet) {
         return (sourceOctet & 0xFF) << 8 | (destinationOctet & 0xFF);
     }
 
@@ -56,40 +73,52 @@ public final class LinkEmulator {
     }
 
     public static void main(String[] arguments) throws Throwable {
-        SplittableRandom random = new SplittableRandom(Long.parseLong(arguments[0]));
-        Map<Integer, LinkQueue> queues = new ConcurrentHashMap<>();
-        Consumer<String> configureDirection = argument -> {
-            double[] fields = Arrays.stream(argument.split(",", -1))
-                    .mapToDouble(Double::parseDouble)
-                    .toArray();
-            queues.put((int) fields[0], new LinkQueue(fields[1], fields[2], fields[3], random.split()));
-        };
-        Stream.of(arguments).skip(1).forEach(configureDirection);
-        Thread.ofPlatform()
-                .daemon()
-                .start(() -> new BufferedReader(new InputStreamReader(System.in, UTF_8))
-                        .lines()
-                        .forEach(configureDirection));
+        new LinkEmulator(Long.parseLong(arguments[0])).forwardPackets();
+    }
+
+    private void forwardPackets() throws Throwable {
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        input.lines().takeWhile(line -> !line.isEmpty()).forEach(this::applySetting);
+        Thread.ofPlatform().daemon().start(() -> input.lines().forEach(this::applySetting));
         TunDevice device = new TunDevice(DEVICE);
-        // Bounded by the links: each direction holds its queue and the packets in flight.
-        DelayQueue<Packet> inFlight = new DelayQueue<>();
-        Thread.ofPlatform().daemon().start(() -> receivePackets(device, queues, inFlight));
+        Thread.ofPlatform().daemon().start(() -> receivePackets(device));
         System.out.println(READY_LINE);
         while (true) {
-            device.writePacket(inFlight.take().bytes());
+            Packet packet = inFlight.take();
+            if (packet.remainingPath.isEmpty()) {
+                device.writePacket(packet.bytes);
+            } else {
+                enqueuePacket(packet.bytes, packet.remainingPath);
+            }
         }
     }
 
-    private static void receivePackets(TunDevice device, Map<Integer, LinkQueue> queues, DelayQueue<Packet> inFlight) {
+    private synchronized void applySetting(String line) {
+        List<Double> fields =
+                Stream.of(line.split(",", -1)).skip(1).map(Double::valueOf).toList();
+        int key = fields.getFirst().intValue();
+        if (line.startsWith("path")) {
+            paths.put(key, fields.stream().skip(1).map(Double::intValue).toList());
+        } else {
+            queuesByDirection.put(key, new LinkQueue(fields.get(1), fields.get(2), fields.get(3), random.split()));
+        }
+    }
+
+    private synchronized void enqueuePacket(byte[] bytes, List<Integer> path) {
+        long arrivalNanos =
+                requireNonNull(queuesByDirection.get(path.getFirst())).schedulePacket(getElapsedNanos(), bytes.length);
+        if (arrivalNanos != LinkQueue.DROPPED) {
+            inFlight.add(new Packet(bytes, path.subList(1, path.size()), arrivalNanos));
+        }
+    }
+
+    private void receivePackets(TunDevice device) {
         try {
             while (true) {
                 byte[] bytes = device.readPacket();
-                LinkQueue queue = queues.get(getQueueKey(bytes[SOURCE_SITE_OFFSET], bytes[DESTINATION_SITE_OFFSET]));
-                if (queue != null && bytes[0] >> 4 == 4 && bytes[TTL_OFFSET] != 0) {
-                    long arrivalNanos = queue.schedulePacket(getElapsedNanos(), bytes.length);
-                    if (arrivalNanos != LinkQueue.DROPPED) {
-                        inFlight.add(new Packet(bytes, arrivalNanos));
-                    }
+                List<Integer> path = paths.get(getPathKey(bytes[SOURCE_SITE_OFFSET], bytes[DESTINATION_SITE_OFFSET]));
+                if (path != null && bytes[0] >> 4 == 4 && bytes[TTL_OFFSET] != 0) {
+                    enqueuePacket(bytes, path);
                 }
             }
         } catch (Throwable e) {

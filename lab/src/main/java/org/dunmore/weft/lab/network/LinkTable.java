@@ -2,11 +2,12 @@ package org.dunmore.weft.lab.network;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -14,51 +15,49 @@ import java.util.stream.Stream;
  * to its second, and direction {@code 2 * i + 1} is the reverse. Immutable.
  */
 public final class LinkTable {
-    /** The direction between two servers that no link separates. */
-    public static final int NO_LINK = -1;
+    /** The site of the servers that are in none. */
+    public static final String NO_SITE = "";
 
     private final Map<String, Set<Integer>> sites;
     private final List<Link> links;
     private final Set<Integer> natServers;
     private final List<Link> directions;
-    private final Map<Integer, Integer> siteIndexByServer = new HashMap<>();
+    private final List<String> siteByServer;
+    private final Map<List<String>, List<Integer>> pathCache = new ConcurrentHashMap<>();
 
-    /** By source and target site. The last index stands for the servers in no site. */
-    private final int[][] directionBySites;
-
-    public LinkTable(Map<String, Set<Integer>> sites, List<Link> links, Set<Integer> natServers) {
+    public LinkTable(int serverCount, Map<String, Set<Integer>> sites, List<Link> links, Set<Integer> natServers) {
         this.sites = sites;
         this.links = links;
         this.natServers = natServers;
         directions =
                 links.stream().flatMap(link -> Stream.of(link, link.reverse())).toList();
-        List<String> siteNames = List.copyOf(sites.keySet());
-        sites.forEach(
-                (site, servers) -> servers.forEach(server -> siteIndexByServer.put(server, siteNames.indexOf(site))));
-        directionBySites = new int[sites.size() + 1][sites.size() + 1];
-        for (int[] row : directionBySites) {
-            Arrays.fill(row, NO_LINK);
-        }
-        for (int direction = 0; direction < directions.size(); direction++) {
-            Link link = directions.get(direction);
-            directionBySites[siteNames.indexOf(link.firstSite())][siteNames.indexOf(link.secondSite())] = direction;
-        }
+        siteByServer = IntStream.range(0, serverCount)
+                .mapToObj(server -> sites.entrySet().stream()
+                        .filter(site -> site.getValue().contains(server))
+                        .map(Map.Entry::getKey)
+                        .findFirst()
+                        .orElse(NO_SITE))
+                .toList();
     }
 
     /** Replaces the link that has the sites of {@code replacement}, in either order. */
     public LinkTable withLink(Link replacement) {
         List<Link> newLinks = links.stream()
                 .map(link -> Stream.of(replacement, replacement.reverse())
-                        .filter(candidate -> candidate.firstSite().equals(link.firstSite())
-                                && candidate.secondSite().equals(link.secondSite()))
+                        .filter(candidate -> candidate.joinsSites(link.firstSite(), link.secondSite()))
                         .findFirst()
                         .orElse(link))
                 .toList();
-        return new LinkTable(sites, newLinks, natServers);
+        return new LinkTable(siteByServer.size(), sites, newLinks, natServers);
     }
 
     public Map<String, Set<Integer>> getSites() {
         return sites;
+    }
+
+    /** Returns the site of {@code server}, or {@link #NO_SITE}. */
+    public String getSite(int server) {
+        return siteByServer.get(server);
     }
 
     /** Returns each direction as a link from its first site to its second. */
@@ -70,14 +69,49 @@ public final class LinkTable {
     public List<Flow> listFlows() {
         return directions.stream()
                 .map(link -> new Flow(
-                        requireNonNull(sites.get(link.firstSite())), requireNonNull(sites.get(link.secondSite()))))
+                        listServers(link.firstSite(), link.secondSite()),
+                        listServers(link.secondSite(), link.firstSite())))
                 .toList();
     }
 
-    /** Returns the direction that carries the packets from {@code source} to {@code target}, or {@link #NO_LINK}. */
-    public int findDirection(int source, int target) {
-        return directionBySites[siteIndexByServer.getOrDefault(source, sites.size())][
-                siteIndexByServer.getOrDefault(target, sites.size())];
+    private Set<Integer> listServers(String site, String oppositeSite) {
+        return site.equals(Link.OUTSIDE)
+                ? IntStream.range(0, siteByServer.size())
+                        .filter(server -> !getSite(server).equals(oppositeSite))
+                        .boxed()
+                        .collect(Collectors.toSet())
+                : requireNonNull(sites.get(site));
+    }
+
+    /** Returns the directions that a packet from {@code source} to {@code target} crosses, in order. */
+    public List<Integer> findPath(int source, int target) {
+        return directions.isEmpty() ? List.of() : findPath(getSite(source), getSite(target));
+    }
+
+    /** Returns those that exist of the uplink of {@code source}, the link to {@code target}, and its uplink. */
+    public List<Integer> findPath(String source, String target) {
+        return source.equals(target)
+                ? List.of()
+                : pathCache.computeIfAbsent(
+                        List.of(source, target),
+                        _ -> Stream.of(
+                                        findDirection(source, Link.OUTSIDE),
+                                        findDirection(source, target),
+                                        findDirection(Link.OUTSIDE, target))
+                                .flatMap(IntStream::boxed)
+                                .toList());
+    }
+
+    private IntStream findDirection(String source, String target) {
+        return IntStream.range(0, directions.size())
+                .filter(index -> directions.get(index).joinsSites(source, target));
+    }
+
+    public double getRoundTripMillis(int source, int target) {
+        return findPath(source, target).stream()
+                .map(directions::get)
+                .mapToDouble(Link::roundTripMillis)
+                .sum();
     }
 
     /** Returns the rate of a direct connection: infinite without a link, and 0 if both servers are behind NAT. */
@@ -85,9 +119,10 @@ public final class LinkTable {
         if (natServers.contains(source) && natServers.contains(target)) {
             return 0;
         }
-        int direction = findDirection(source, target);
-        return direction == NO_LINK
-                ? Double.POSITIVE_INFINITY
-                : directions.get(direction).megabitsPerSecond();
+        double rate = Double.POSITIVE_INFINITY;
+        for (int direction : findPath(source, target)) {
+            rate = Math.min(rate, directions.get(direction).megabitsPerSecond());
+        }
+        return rate;
     }
 }

@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,7 +45,7 @@ public final class NamespaceNetwork implements Network {
     private final int slot;
     private final int serverCount;
     private final NavigableMap<String, Set<Integer>> sites;
-    private final List<Link> links;
+    private LinkTable links;
     private final long lossSeed;
     private final FirewallTable table;
     private @Nullable Process emulator;
@@ -59,7 +58,7 @@ public final class NamespaceNetwork implements Network {
         this.slot = slot;
         this.serverCount = serverCount;
         this.sites = new TreeMap<>(sites);
-        this.links = links;
+        this.links = new LinkTable(serverCount, sites, links, Set.of());
         table = new FirewallTable(getEnterCommand(), "weft");
     }
 
@@ -100,7 +99,7 @@ public final class NamespaceNetwork implements Network {
                 chain sent { type filter hook output priority 1; counter name ip saddr %1$s; }
                 """.formatted(FirewallTable.formatCounterMap(indexes, this::getFederationHost)));
         setRules(List.of(), List.of());
-        if (!links.isEmpty()) {
+        if (!links.getDirections().isEmpty()) {
             startLinkEmulator();
         }
     }
@@ -128,12 +127,17 @@ public final class NamespaceNetwork implements Network {
                 rule add preference 3 nop
                 rule delete preference 0
                 """.formatted(LinkEmulator.DEVICE, LinkQueue.MTU));
-        List<String> arguments = new ArrayList<>(List.of(Long.toString(lossSeed)));
-        for (Link link : links) {
-            for (Link direction : List.of(link, link.reverse())) {
-                script.append("rule add preference 1 iif lo from 127.%d.0.0/16 to 127.%d.0.0/16 goto 3\n"
-                        .formatted(getSiteOctet(direction.firstSite()), getSiteOctet(direction.secondSite())));
-                arguments.add(formatDirection(direction));
+        StringBuilder settings = new StringBuilder(formatDirections(List.of()));
+        List<String> siteNames = Stream.concat(Stream.of(LinkTable.NO_SITE), sites.keySet().stream())
+                .toList();
+        for (String source : siteNames) {
+            for (String target : siteNames) {
+                List<Integer> path = links.findPath(source, target);
+                if (!path.isEmpty()) {
+                    script.append("rule add preference 1 iif lo from 127.%d.0.0/16 to 127.%d.0.0/16 goto 3\n"
+                            .formatted(getSiteOctet(source), getSiteOctet(target)));
+                    settings.append(LinkEmulator.formatPath(getSiteOctet(source), getSiteOctet(target), path));
+                }
             }
         }
         runIpBatch(getEnterCommand(), script.toString());
@@ -146,10 +150,10 @@ public final class NamespaceNetwork implements Network {
                 device + ".rp_filter=0",
                 "net.ipv4.conf.all.rp_filter=0"));
         emulator = new ProcessBuilder(concatenateArguments(
-                        getEnterCommand(),
-                        Commands.buildJavaCommand(LinkEmulator.class, arguments.toArray(String[]::new))))
+                        getEnterCommand(), Commands.buildJavaCommand(LinkEmulator.class, Long.toString(lossSeed))))
                 .redirectErrorStream(true)
                 .start();
+        configureEmulator(settings + "\n");
         String firstLine = emulator.inputReader(UTF_8).readLine();
         if (!LinkEmulator.READY_LINE.equals(firstLine)) {
             throw new IOException("link emulator failed to start: " + firstLine);
@@ -168,15 +172,13 @@ public final class NamespaceNetwork implements Network {
     }
 
     private int getSiteOctet(String site) {
-        return NO_SITE_OCTET + 1 + sites.headMap(site).size();
+        return site.equals(LinkTable.NO_SITE)
+                ? NO_SITE_OCTET
+                : NO_SITE_OCTET + 1 + sites.headMap(site).size();
     }
 
     private String getFederationHost(int serverIndex) {
-        int siteOctet = sites.keySet().stream()
-                .filter(site -> requireNonNull(sites.get(site)).contains(serverIndex))
-                .mapToInt(this::getSiteOctet)
-                .findFirst()
-                .orElse(NO_SITE_OCTET);
+        int siteOctet = getSiteOctet(links.getSite(serverIndex));
         return "127." + siteOctet + "." + serverIndex / 250 + "." + (serverIndex % 250 + 1);
     }
 
@@ -266,19 +268,30 @@ public final class NamespaceNetwork implements Network {
 
     @Override
     public void changeLink(Link link) throws IOException {
+        List<Link> oldDirections = links.getDirections();
+        links = links.withLink(link);
+        configureEmulator(formatDirections(oldDirections));
+    }
+
+    private void configureEmulator(String lines) throws IOException {
         Writer input = requireNonNull(emulator, "this process has started no link emulator")
                 .outputWriter(UTF_8);
-        input.write(formatDirection(link) + "\n" + formatDirection(link.reverse()) + "\n");
+        input.write(lines);
         input.flush();
     }
 
-    private String formatDirection(Link link) {
-        return LinkEmulator.formatArgument(getSiteOctet(link.firstSite()), getSiteOctet(link.secondSite()), link);
+    private String formatDirections(List<Link> omittedDirections) {
+        List<Link> directions = links.getDirections();
+        return IntStream.range(0, directions.size())
+                .filter(index -> !omittedDirections.contains(directions.get(index)))
+                .mapToObj(index -> LinkEmulator.formatDirection(index, directions.get(index)))
+                .collect(Collectors.joining());
     }
 
     @Override
     public String describeMethod() {
-        return "nftables drops in a network namespace" + (links.isEmpty() ? "" : "; links emulated on a TUN device");
+        return "nftables drops in a network namespace"
+                + (links.getDirections().isEmpty() ? "" : "; links emulated on a TUN device");
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.scenario;
 
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ./weft scenario generate}. */
@@ -9,8 +10,11 @@ final class GenerateCommand implements Runnable {
     @Option(names = "--seed", required = true, paramLabel = "N", description = "Determines the whole scenario.")
     private long seed;
 
+    @Mixin
+    private NetworkFamily family = new NetworkFamily();
+
     @Override
     public void run() {
-        System.out.println(new ScenarioGenerator(seed).getScenario().source().toPrettyString());
+        System.out.println(family.generateScenario(seed).getScenario().source().toPrettyString());
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.dunmore.weft.lab.load.FlowFloor;
 import org.dunmore.weft.lab.load.Gap;
 import org.dunmore.weft.lab.network.Link;
 import org.dunmore.weft.lab.network.LinkTable;
@@ -32,6 +33,7 @@ record HealReport(
     static final double MIN_TARGET_SECONDS = 10;
 
     private static final double TARGET_COPIES = 1.5;
+    private static final double FLOW_TARGET_COPIES = 1.25;
     private static final double MIN_BOUND_SECONDS = 60;
 
     /** The share of a link that honest servers may use because of an attack. */
@@ -66,11 +68,16 @@ record HealReport(
     }
 
     void putFigures(ObjectNode json) {
+        double flowFloorSeconds = FlowFloor.computeSeconds(gap, links);
+        double flowTargetSeconds = linkChangeSeconds + MIN_TARGET_SECONDS + FLOW_TARGET_COPIES * flowFloorSeconds;
         json.put("timed_out", timedOut)
                 .put("judged_seconds", seconds)
                 .put("floor_seconds", RunReport.roundValue(getFloorSeconds()))
                 .put("target_seconds", RunReport.roundValue(getTargetSeconds()))
                 .put("meets_target", seconds <= getTargetSeconds() && !timedOut)
+                .put("flow_floor_seconds", RunReport.roundValue(flowFloorSeconds))
+                .put("flow_target_seconds", RunReport.roundValue(flowTargetSeconds))
+                .put("meets_flow_target", seconds <= flowTargetSeconds && !timedOut)
                 .put("bound_seconds", RunReport.roundValue(getBoundSeconds()));
         ObjectNode siteSeconds = json.putObject("site_seconds");
         links.getSites()

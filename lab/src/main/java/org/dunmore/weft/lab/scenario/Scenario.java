@@ -34,7 +34,7 @@ record Scenario(
     }
 
     LinkTable createLinkTable() {
-        return new LinkTable(cluster.sites, links, cluster.natServers);
+        return new LinkTable(cluster.serverCount, cluster.sites, links, cluster.natServers);
     }
 
     /** Returns what honest servers send in each direction of the links, and then the same for hostile servers. */

@@ -5,24 +5,18 @@ import static org.dunmore.weft.lab.scenario.GeneratedNetwork.drawLogUniform;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.IndexRanges;
 import org.dunmore.weft.lab.network.Link;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Draws a scenario from a seed: a network, a split with a gap, and a heal. See docs/simulator.md. */
-final class ScenarioGenerator {
+final class ScenarioGenerator extends GeneratedScenario {
     /** About the size of a message in a gap. */
     private static final int GAP_MESSAGE_BYTES = 45;
 
@@ -46,29 +40,7 @@ final class ScenarioGenerator {
 
     private static final int TIMEOUT_SECONDS = 90;
 
-    /** What a generated scenario may contain. */
-    enum Feature {
-        NO_LABELS,
-        NAT,
-        HOSTILE,
-        LOAD,
-        CUT_ACROSS_SITES,
-        CHANGE_IN_SPLIT,
-        CHANGE_IN_HEAL,
-        ONE_PAIR,
-        KILL,
-        PAUSE;
-
-        @Override
-        public String toString() {
-            return name().toLowerCase(Locale.ROOT);
-        }
-    }
-
-    private final RandomGenerator random;
     private final GeneratedNetwork network;
-    private final Set<Feature> features = EnumSet.noneOf(Feature.class);
-    private final ObjectNode source = JsonMapper.shared().createObjectNode();
     private final List<Link> splitLinks;
     private final List<Link> healLinks;
 
@@ -76,7 +48,7 @@ final class ScenarioGenerator {
     private final double minRate;
 
     ScenarioGenerator(long seed) {
-        random = new SplittableRandom(seed).split();
+        super(seed);
         network = new GeneratedNetwork(random);
         drawFeatures();
         splitLinks = features.contains(Feature.CHANGE_IN_SPLIT) ? redrawLinks(network.links) : network.links;
@@ -92,14 +64,6 @@ final class ScenarioGenerator {
         putSteps();
     }
 
-    Set<Feature> getFeatures() {
-        return features;
-    }
-
-    Scenario getScenario() {
-        return ScenarioParser.parseScenario(source.toString());
-    }
-
     private void drawFeatures() {
         addFeature(Feature.NO_LABELS, !network.hasLabels);
         addFeature(Feature.NAT, !network.natServers.isEmpty());
@@ -110,12 +74,6 @@ final class ScenarioGenerator {
         addFeature(
                 drawElement(random, List.of(Feature.CHANGE_IN_HEAL, Feature.ONE_PAIR, Feature.KILL, Feature.PAUSE)),
                 random.nextBoolean());
-    }
-
-    private void addFeature(Feature feature, boolean isPresent) {
-        if (isPresent) {
-            features.add(feature);
-        }
     }
 
     /** Changes the route of the widest link, and of a fifth of the others. */
@@ -135,26 +93,7 @@ final class ScenarioGenerator {
         addRoomClass("operations", random.nextInt(1, 4), serverCount, serverCount, 0.3);
         addRoomClass("sector", 1 + smallRoomCount / 8, 6, 20, 0.4);
         addRoomClass("team", smallRoomCount * 7 / 8, 2, 6, 0.3);
-        source.putObject("traffic")
-                .put("room_zipf", 1.0)
-                .put("sender_zipf", 1.1)
-                .put("text", "english")
-                .put("state_change_percent", 0.5)
-                .putObject("body_bytes")
-                .put("median", 55)
-                .put("p99", 450);
-    }
-
-    private void addRoomClass(String name, int count, int minServerCount, int maxServerCount, double weight) {
-        source.withArrayProperty("rooms")
-                .addObject()
-                .put("name", name)
-                .put("count", count)
-                .put("users", 2 * maxServerCount)
-                .put("weight", weight)
-                .putArray("servers")
-                .add(minServerCount)
-                .add(maxServerCount);
+        putTraffic("english", 55, 450);
     }
 
     private void putSteps() {
@@ -274,14 +213,6 @@ final class ScenarioGenerator {
         addAwait();
     }
 
-    private void addCut(List<Set<Integer>> groups) {
-        addGroups(addStep("cut").putArray("groups"), groups);
-    }
-
-    private static void addGroups(ArrayNode array, List<Set<Integer>> groups) {
-        groups.forEach(group -> array.add(IndexRanges.formatIndexes(group)));
-    }
-
     private void addLinkChanges(List<Link> oldLinks, List<Link> newLinks) {
         newLinks.stream()
                 .filter(link -> !oldLinks.contains(link))
@@ -292,7 +223,8 @@ final class ScenarioGenerator {
         addStep("await_convergence").put("timeout_s", TIMEOUT_SECONDS);
     }
 
-    private ObjectNode addStep(String name) {
-        return source.withArrayProperty("steps").addObject().put("do", name);
+    @Override
+    int getBodiesPerEvent() {
+        return SweepResult.BODIES_PER_EVENT;
     }
 }

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,7 @@ import org.dunmore.weft.lab.load.RoomClass;
 import org.dunmore.weft.lab.load.TextGenerator;
 import org.dunmore.weft.lab.load.Traffic;
 import org.dunmore.weft.lab.network.Link;
+import org.dunmore.weft.lab.network.LinkTable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -39,7 +42,17 @@ final class ScenarioParser {
     private static final double DEFAULT_FILL_RATE = 2000;
     private static final List<String> BEHAVIORS = listNames(Behavior.values());
     private static final List<String> STEP_NAMES = Stream.concat(
-                    Stream.of("load", "wait", "cut", "block", "heal", "link", "interrupt", "fill", "await_convergence"),
+                    Stream.of(
+                            "load",
+                            "wait",
+                            "cut",
+                            "block",
+                            "heal",
+                            "link",
+                            "uplink",
+                            "interrupt",
+                            "fill",
+                            "await_convergence"),
                     listNames(Step.Action.values()).stream())
             .toList();
 
@@ -63,6 +76,7 @@ final class ScenarioParser {
                         "metered",
                         "nat",
                         "links",
+                        "uplinks",
                         "rooms",
                         "traffic",
                         "hostile",
@@ -127,11 +141,22 @@ final class ScenarioParser {
         cluster.sites = new LinkedHashMap<>();
         sites.listNames().forEach(site -> cluster.sites.put(site, readDisjoint(sites.getField(site), assignedServers)));
 
-        cluster.links = root.getField("links").listElements(0, MAX_COUNT).stream()
-                .map(link -> readLink(
-                        link.checkFields("between", "rtt_ms", "mbit_s", "reverse_mbit_s", "loss_percent"),
-                        linkedSites::add,
-                        "two different sites that no other link joins"))
+        if (cluster.sites.containsKey(Link.OUTSIDE) || cluster.sites.containsKey(LinkTable.NO_SITE)) {
+            throw sites.createError("names that are neither empty nor '" + Link.OUTSIDE + "'");
+        }
+        cluster.links = Stream.concat(
+                        root.getField("links").listElements(0, MAX_COUNT).stream()
+                                .map(link -> readLink(
+                                        link.checkFields(
+                                                "between", "rtt_ms", "mbit_s", "reverse_mbit_s", "loss_percent"),
+                                        linkedSites::add,
+                                        "two different sites that no other link joins")),
+                        root.getField("uplinks").listElements(0, MAX_COUNT).stream()
+                                .map(uplink -> readUplink(
+                                        uplink.checkFields(
+                                                "site", "rtt_ms", "down_mbit_s", "up_mbit_s", "loss_percent"),
+                                        linkedSites::add,
+                                        "a site that has no other uplink")))
                 .toList();
 
         cluster.hostileBehaviors = new TreeMap<>();
@@ -176,6 +201,24 @@ final class ScenarioParser {
                 megabitsPerSecond,
                 link.getField("reverse_mbit_s").getDouble(MIN_MBIT_S, MAX_MBIT_S, megabitsPerSecond),
                 link.getField("loss_percent").getDouble(0, 100, 0));
+    }
+
+    private Link readUplink(JsonField uplink, Predicate<Set<String>> acceptsSites, String expectedSite) {
+        JsonField site = uplink.getField("site");
+        String name = site.getChoice(cluster.sites.keySet());
+        if (!acceptsSites.test(Set.of(Link.OUTSIDE, name))) {
+            throw site.createError(expectedSite);
+        }
+        if (requireNonNull(cluster.sites.get(name)).size() == serverCount) {
+            throw site.createError("a site that does not have all servers");
+        }
+        return new Link(
+                Link.OUTSIDE,
+                name,
+                uplink.getField("rtt_ms").getDouble(0, 60_000),
+                uplink.getField("down_mbit_s").getDouble(MIN_MBIT_S, MAX_MBIT_S),
+                uplink.getField("up_mbit_s").getDouble(MIN_MBIT_S, MAX_MBIT_S),
+                uplink.getField("loss_percent").getDouble(0, 100, 0));
     }
 
     /** Reads servers that must not be in {@code assignedServers}, and adds them to it. */
@@ -254,6 +297,11 @@ final class ScenarioParser {
                         step.checkFields("do", "between", "rtt_ms", "mbit_s", "reverse_mbit_s", "loss_percent"),
                         linkedSites::contains,
                         "the sites of an entry of 'links'"));
+            case "uplink" ->
+                new Step.ChangeLink(readUplink(
+                        step.checkFields("do", "site", "rtt_ms", "down_mbit_s", "up_mbit_s", "loss_percent"),
+                        linkedSites::contains,
+                        "the site of an entry of 'uplinks'"));
             case "interrupt" -> readInterrupt(step.checkFields("do", "fault", "end", "after_bytes", "timeout_s"));
             case "fill" ->
                 new Step.Fill(

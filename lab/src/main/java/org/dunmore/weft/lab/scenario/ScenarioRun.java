@@ -81,7 +81,7 @@ final class ScenarioRun {
                     context.cluster().getServers().stream()
                             .collect(Collectors.toMap(ServerEndpoint::name, ServerEndpoint::index)),
                     retractions::mayBeHidden);
-            GapMeter gapMeter = new GapMeter(scenario.population());
+            GapMeter gapMeter = new GapMeter(scenario.population(), () -> System.nanoTime() / 1000);
             EventSender sender = new EventSender(accounts, clock, sends, ledger, latencies, gapMeter, retractions);
             TrafficGenerator traffic = new TrafficGenerator(
                     scenario.cluster().seed, scenario.traffic(), accounts, sender, gapMeter, clock, retractions);

@@ -16,7 +16,6 @@ import org.dunmore.weft.lab.load.LatencyRecorder;
 import org.dunmore.weft.lab.load.Population;
 import org.dunmore.weft.lab.load.Topology;
 import org.dunmore.weft.lab.network.Flow;
-import org.dunmore.weft.lab.network.Link;
 import org.dunmore.weft.lab.network.LinkTable;
 import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.SimulatedNetwork;
@@ -29,7 +28,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Executes one scenario in the simulator, and measures it. See docs/simulator.md. */
 final class SimulatedRun {
-    private static final long SETUP_BITS_PER_SECOND = 1_000_000_000;
 
     /** Longer than the idle timeout of a connection, so that the connections of set-up and heals have closed. */
     private static final long SETTLE_MILLIS = 150_000;
@@ -59,6 +57,7 @@ final class SimulatedRun {
     private final Map<Integer, SimulatedServer.Snapshot> snapshots = new HashMap<>();
     private final List<Flow> blockedFlows = new ArrayList<>();
     private List<Set<Integer>> cutGroups = List.of();
+    private final SimulatedLinks simulatedLinks;
     private LinkTable links;
     private long linkChangeMillis;
 
@@ -81,6 +80,7 @@ final class SimulatedRun {
         network = simulation.getNetwork();
         traffic = new SimulatedTraffic(simulation, scenario.population(), scenario.traffic());
         usage = new SimulatedUsage(simulation);
+        simulatedLinks = new SimulatedLinks(simulation, options.scale);
         links = scenario.createLinkTable();
         traffic.latencies.setLinks(links);
         dividedTopology = traffic.getTopology();
@@ -159,12 +159,12 @@ final class SimulatedRun {
     }
 
     private void setUpRooms() {
-        links.getDirections().forEach(link -> addDirection(link, SETUP_BITS_PER_SECOND, 0));
+        simulatedLinks.applyDelays(links);
         simulation.startServers();
         simulation.runFor(10_000);
         traffic.createRooms();
         simulation.runFor(SETTLE_MILLIS);
-        scenario.links().forEach(this::applyLink);
+        simulatedLinks.applyLinks(links);
         scenario.cluster().hostileBehaviors.forEach((server, behavior) -> {
             if (behavior.equals(Behavior.BACKDATE_AFTER_BAN.toString())) {
                 traffic.banUserOf(scenario.population().rooms().getFirst(), server);
@@ -190,22 +190,6 @@ final class SimulatedRun {
             }
         });
         usage.startSampling(() -> boundary != null);
-    }
-
-    private void applyLink(Link link) {
-        for (Link direction : List.of(link, link.reverse())) {
-            addDirection(
-                    direction, Math.round(direction.megabitsPerSecond() * 1e6 * options.scale), link.lossPercent());
-        }
-    }
-
-    private void addDirection(Link link, long bitsPerSecond, double lossPercent) {
-        network.addOneWayLink(
-                selectSite(link.firstSite()),
-                selectSite(link.secondSite()),
-                bitsPerSecond,
-                (int) link.roundTripMillis(),
-                lossPercent / 100);
     }
 
     private void executeStep(int index) {
@@ -240,7 +224,7 @@ final class SimulatedRun {
                 links = links.withLink(change.link());
                 traffic.latencies.setLinks(links);
                 linkChangeMillis = simulation.getNowMillis();
-                applyLink(change.link());
+                simulatedLinks.applyLinks(links);
             }
             case Step.Interrupt interrupt -> interruptTransfer(interrupt);
             case Step.Fill fill -> {
@@ -420,9 +404,5 @@ final class SimulatedRun {
                                 simulation.selectServers(flow.sources()),
                                 simulation.selectServers(flow.destinations()))));
         return bytes;
-    }
-
-    private List<SimulatedServer> selectSite(String site) {
-        return simulation.selectServers(requireNonNull(scenario.cluster().sites.get(site)));
     }
 }

@@ -36,6 +36,12 @@ final class SimulatedTraffic {
 
     private record LiveEvent(int origin, long sentMicros) {}
 
+    /** A fill of more rooms is uneven, as in a real run, and has about {@link #RUNS_PER_ROOM} shorter runs in each. */
+    private static final int MAX_EVENLY_FILLED_ROOM_COUNT = 10;
+
+    private static final int RUNS_PER_ROOM = 20;
+
+    private final double roomZipf;
     final GapMeter gapMeter;
     final LatencyRecorder latencies;
 
@@ -54,9 +60,10 @@ final class SimulatedTraffic {
     SimulatedTraffic(Simulation simulation, Population population, Traffic traffic) {
         this.simulation = simulation;
         this.population = population;
-        gapMeter = new GapMeter(population);
+        gapMeter = new GapMeter(population, () -> simulation.getNowMillis() * 1000);
         text = new TextGenerator(traffic);
         List<Population.Room> rooms = population.rooms();
+        roomZipf = traffic.roomZipf();
         roomSampler =
                 new WeightedSampler(rooms.size(), index -> rooms.get(index).weight());
         senderSamplers = rooms.stream()
@@ -173,11 +180,14 @@ final class SimulatedTraffic {
             throw new IllegalArgumentException(
                     "fill: no honest, running server in 'servers' is in a room of that class");
         }
+        boolean hasFewRooms = rooms.size() <= MAX_EVENLY_FILLED_ROOM_COUNT;
+        WeightedSampler sampler = new WeightedSampler(rooms.size(), index -> Math.pow(index + 1, -roomZipf));
+        int runLength = hasFewRooms ? FILL_RUN_LENGTH : Math.clamp(messageCount / bodiesPerEvent / rooms.size() / RUNS_PER_ROOM, 1, FILL_RUN_LENGTH);
         for (int sentCount = 0; sentCount < messageCount; ) {
-            Population.Room room = rooms.get(simulation.getRandom().nextInt(rooms.size()));
+            Population.Room room = rooms.get(hasFewRooms ? simulation.getRandom().nextInt(rooms.size()) : sampler.drawIndex(simulation.getRandom()));
             int server = drawSender(room);
             if (fill.servers().contains(server) && canSend(server)) {
-                int count = Math.min(FILL_RUN_LENGTH, Math.ceilDiv(messageCount - sentCount, bodiesPerEvent));
+                int count = Math.min(runLength, Math.ceilDiv(messageCount - sentCount, bodiesPerEvent));
                 simulation.awaitResult(sendMessages(room, server, count, bodiesPerEvent));
                 simulation.runFor(Math.round(1000.0 * count * bodiesPerEvent / fill.rate()));
                 sentCount += count * bodiesPerEvent;

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.lab.simulator.SeedRange;
 import org.dunmore.weft.lab.simulator.Simulation;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code ./weft scenario sweep}. */
@@ -34,17 +35,20 @@ final class SweepCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "FEATURE",
             description = "Skip networks that lack one of these: ${COMPLETION-CANDIDATES}.")
-    private List<ScenarioGenerator.Feature> requiredFeatures = new ArrayList<>();
+    private List<GeneratedScenario.Feature> requiredFeatures = new ArrayList<>();
 
     @Option(
             names = "--without",
             split = ",",
             paramLabel = "FEATURE",
             description = "Skip networks that have one of these.")
-    private List<ScenarioGenerator.Feature> excludedFeatures = new ArrayList<>();
+    private List<GeneratedScenario.Feature> excludedFeatures = new ArrayList<>();
 
     @Option(names = "--max-servers", paramLabel = "N", description = "Skip larger networks.")
     private int maxServerCount = Integer.MAX_VALUE;
+
+    @Mixin
+    private NetworkFamily family = new NetworkFamily();
 
     private final List<SweepResult> results = new ArrayList<>();
 
@@ -52,7 +56,7 @@ final class SweepCommand implements Callable<Integer> {
     public Integer call() {
         Simulation.setDebugLog(false);
         SeedRange.parseRange(seeds).runSeeds(threadCount, seed -> {
-            ScenarioGenerator generator = new ScenarioGenerator(seed);
+            GeneratedScenario generator = family.generateScenario(seed);
             if (generator.getFeatures().containsAll(requiredFeatures)
                     && Collections.disjoint(generator.getFeatures(), excludedFeatures)
                     && generator.getScenario().cluster().serverCount <= maxServerCount) {
@@ -74,7 +78,7 @@ final class SweepCommand implements Callable<Integer> {
 
     private void printSummary() {
         System.out.println();
-        for (ScenarioGenerator.Feature feature : ScenarioGenerator.Feature.values()) {
+        for (GeneratedScenario.Feature feature : GeneratedScenario.Feature.values()) {
             printMisses(
                     feature.toString(),
                     results.stream()
@@ -83,13 +87,14 @@ final class SweepCommand implements Callable<Integer> {
         }
         printMisses("all", results);
         printDistribution("heal / target", SweepResult::getTimeRatio);
+        printDistribution("heal / flow", SweepResult::getFlowRatio);
         printDistribution("bytes / permitted", SweepResult::getByteRatio);
         printDistribution("protocol MiB", SweepResult::getProtocolMib);
         printDistribution("heal p99, s", result -> result.getDeliveryP99Millis("heal") / 1000);
         printDistribution("CPU, s", SweepResult::cpuSeconds);
-        System.out.println(
-                "replay: ./weft scenario generate --seed N >FILE && ./weft scenario simulate FILE --join-bodies "
-                        + SweepResult.BODIES_PER_EVENT);
+        System.out.println("replay: ./weft scenario generate" + family.formatOption()
+                + " --seed N >FILE && ./weft scenario simulate FILE --join-bodies "
+                + family.generateScenario(0).getBodiesPerEvent());
     }
 
     private static void printMisses(String name, List<SweepResult> group) {

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The simulated run of one generated network, judged against the targets and guards. */
-record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, JsonNode report, double cpuSeconds) {
+record SweepResult(Scenario scenario, Set<GeneratedScenario.Feature> features, JsonNode report, double cpuSeconds) {
     static final int BODIES_PER_EVENT = 32;
 
     private static final double MAX_DELIVERY_P99_MILLIS = 2000;
@@ -22,6 +22,7 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
     enum Check {
         P4,
         TARGET,
+        FLOW,
         BYTES,
         MEMORY,
         DELIVERY,
@@ -29,12 +30,13 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
         PENALTY
     }
 
-    static SweepResult simulateNetwork(ScenarioGenerator generator) {
+    static SweepResult simulateNetwork(GeneratedScenario generator) {
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         Scenario scenario = generator.getScenario();
         JsonNode report;
         try {
-            report = new SimulatedRun(scenario, new SimulatedRun.Options(1, BODIES_PER_EVENT, 1, false)).runScenario();
+            report = new SimulatedRun(scenario, new SimulatedRun.Options(1, generator.getBodiesPerEvent(), 1, false))
+                    .runScenario();
         } catch (RuntimeException e) {
             report = JsonMapper.shared().createObjectNode().put("failure", e.toString());
         }
@@ -49,11 +51,8 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
         return Stream.of(Check.values())
                 .filter(check -> switch (check) {
                     case P4 -> report.has("failure");
-                    case TARGET ->
-                        report.has("failure")
-                                || streamAwaits()
-                                        .anyMatch(await ->
-                                                !await.required("meets_target").asBoolean());
+                    case TARGET -> missesTarget("meets_target");
+                    case FLOW -> missesTarget("meets_flow_target");
                     case BYTES -> getByteRatio() > 1;
                     case MEMORY -> getProtocolMib() > MAX_PROTOCOL_MIB;
                     case DELIVERY -> getDeliveryP99Millis("heal") > MAX_DELIVERY_P99_MILLIS;
@@ -64,6 +63,20 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
                     case PENALTY -> !report.path("penalties").isEmpty();
                 })
                 .toList();
+    }
+
+    private boolean missesTarget(String field) {
+        return report.has("failure")
+                || streamAwaits().anyMatch(await -> !await.required(field).asBoolean());
+    }
+
+    /** Returns the highest ratio of an await's time to 10 s + 1.25 times its flow floor. */
+    double getFlowRatio() {
+        return streamAwaits()
+                .mapToDouble(await -> await.path("seconds").asDouble(0)
+                        / await.path("flow_target_seconds").asDouble(1))
+                .max()
+                .orElse(0);
     }
 
     /** Returns the highest ratio of an await's time to its target. */
@@ -96,13 +109,14 @@ record SweepResult(Scenario scenario, Set<ScenarioGenerator.Feature> features, J
         JsonNode await = findWorstAwait();
         return String.format(
                         Locale.ROOT,
-                        "seed=%-5d servers=%-3d sites=%d heal_s=%-5.1f target_s=%-5.1f floor_s=%-4.1f bytes=%-5.2f mib=%-5.1f p99_ms=%.0f/%.0f/%.0f cpu_s=%.1f %s %s %s",
+                        "seed=%-5d servers=%-3d sites=%d heal_s=%-5.1f target_s=%-5.1f floor_s=%-4.1f flow_floor_s=%-4.1f bytes=%-5.2f mib=%-5.1f p99_ms=%.0f/%.0f/%.0f cpu_s=%.1f %s %s %s",
                         scenario.cluster().seed,
                         scenario.cluster().serverCount,
                         scenario.cluster().sites.size(),
                         await.path("seconds").asDouble(0),
                         await.path("target_seconds").asDouble(0),
                         await.path("floor_seconds").asDouble(0),
+                        await.path("flow_floor_seconds").asDouble(0),
                         getByteRatio(),
                         getProtocolMib(),
                         getDeliveryP99Millis("normal"),

@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The path of packets from one server to another. */
@@ -7,12 +8,14 @@ final class Route {
 
     final SimulatedServer target;
 
-    SimulatedLink link;
     boolean blocked;
     long byteCount;
     long droppedByteCount;
     long dialCount;
     long handshakeCount;
+
+    /** In the order in which packets cross them. */
+    List<SimulatedLink> links;
 
     private final EventQueue queue;
     private final RandomGenerator random;
@@ -20,9 +23,42 @@ final class Route {
     Route(SimulatedServer target, SimulatedLink link, EventQueue queue, RandomGenerator random) {
 
         this.target = target;
-        this.link = link;
+        links = List.of(link);
         this.queue = queue;
         this.random = random;
+    }
+
+    long getBitsPerSecond() {
+        long rate = Long.MAX_VALUE;
+        for (SimulatedLink link : links) {
+            rate = Math.min(rate, link.bitsPerSecond);
+        }
+        return rate;
+    }
+
+    long getDelayMicros() {
+        long micros = 0;
+        for (SimulatedLink link : links) {
+            micros += link.delayMicros;
+        }
+        return micros;
+    }
+
+    long getQueueMicros() {
+        long micros = 0;
+        for (SimulatedLink link : links) {
+            micros += link.getQueueMicros(queue.getNowMicros());
+        }
+        return micros;
+    }
+
+    boolean hasHalfFullQueue() {
+        for (SimulatedLink link : links) {
+            if (link.getQueueMicros(queue.getNowMicros()) > link.maxQueueMicros / 2) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Sends {@code bytes} of IP packets. Runs {@code onLost} instead of {@code onArrived} if they are dropped. */
@@ -32,15 +68,22 @@ final class Route {
             queue.scheduleAction(0, onLost);
             return;
         }
+        crossLink(links, 0, bytes, onArrived, onLost);
+    }
+
+    private void crossLink(List<SimulatedLink> path, int index, int bytes, Runnable onArrived, Runnable onLost) {
+        SimulatedLink link = path.get(index);
         if (!link.hasCapacity(queue.getNowMicros(), bytes)) {
             droppedByteCount += bytes;
             queue.scheduleAction(link.getQueueMicros(queue.getNowMicros()) + link.delayMicros, onLost);
             return;
         }
-        byteCount += bytes;
+        boolean isLast = index == path.size() - 1;
+        Runnable onCrossed = isLast ? onArrived : () -> crossLink(path, index + 1, bytes, onArrived, onLost);
+        byteCount += isLast ? bytes : 0;
         boolean lost = link.lossProbability > 0 && random.nextDouble() < link.lossProbability;
         queue.scheduleAction(
                 link.enqueuePacket(queue.getNowMicros(), bytes),
-                () -> (lost || blocked || !target.isPowered() ? onLost : onArrived).run());
+                () -> (lost || blocked || !target.isPowered() ? onLost : onCrossed).run());
     }
 }

@@ -1,7 +1,9 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.lab.network.LinkQueue;
+
 /** One direction of a link: a drop-tail queue with a rate, a delay and random loss, shared by all routes over it. */
-final class SimulatedLink {
+public final class SimulatedLink {
     final long bitsPerSecond;
     final long delayMicros;
     final double lossProbability;
@@ -14,6 +16,12 @@ final class SimulatedLink {
         this.bitsPerSecond = bitsPerSecond;
         this.delayMicros = delayMicros;
         this.lossProbability = lossProbability;
+    }
+
+    /** Creates a direction with the queue of a {@link LinkQueue}. */
+    public static SimulatedLink createLink(long bitsPerSecond, int roundTripMillis, double lossProbability) {
+        long maxQueueMicros = LinkQueue.getMaxBacklogNanos(roundTripMillis, bitsPerSecond / 1e6) / 1000;
+        return new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
     }
 
     long getQueueMicros(long nowMicros) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.dunmore.weft.lab.network.LinkQueue;
 import org.dunmore.weft.lab.network.ServerPair;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +45,13 @@ public final class SimulatedNetwork {
             long bitsPerSecond,
             int roundTripMillis,
             double lossProbability) {
-        long maxQueueMicros = LinkQueue.getMaxBacklogNanos(roundTripMillis, bitsPerSecond / 1e6) / 1000;
-        SimulatedLink link = new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
-        selectRoutes(sources, targets).forEach(route -> route.link = link);
+        List<SimulatedLink> path = List.of(SimulatedLink.createLink(bitsPerSecond, roundTripMillis, lossProbability));
+        selectRoutes(sources, targets).forEach(route -> route.links = path);
+    }
+
+    /** Routes the packets from {@code source} to {@code target} over each of {@code links} in turn. */
+    public void setPath(SimulatedServer source, SimulatedServer target, List<SimulatedLink> links) {
+        getRoute(source, target).links = links;
     }
 
     /** Drops all packets between two groups, in addition to earlier cuts. */

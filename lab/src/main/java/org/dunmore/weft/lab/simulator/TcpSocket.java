@@ -97,9 +97,7 @@ final class TcpSocket {
     }
 
     int getRoundTripMillis() {
-        long now = queue.getNowMicros();
-        return (int) Math.ceilDiv(
-                getRoundTripMicros() + route.link.getQueueMicros(now) + reverseRoute.link.getQueueMicros(now), 1000);
+        return (int) Math.ceilDiv(getRoundTripMicros() + route.getQueueMicros() + reverseRoute.getQueueMicros(), 1000);
     }
 
     /** Sends a SYN, and again after {@code timeoutMicros}. {@code acceptor} returns null to refuse it. */
@@ -137,7 +135,7 @@ final class TcpSocket {
     }
 
     void flush() {
-        int segmentBytes = Math.clamp(route.link.bitsPerSecond / 4000, PACKET_PAYLOAD_BYTES, MAX_SEGMENT_BYTES);
+        int segmentBytes = Math.clamp(route.getBitsPerSecond() / 4000, PACKET_PAYLOAD_BYTES, MAX_SEGMENT_BYTES);
         while (!closed
                 && sentOffset < queuedOffset
                 && sentOffset - acknowledgedOffset < windowBytes
@@ -165,7 +163,7 @@ final class TcpSocket {
         TcpSocket sender = peer;
         if (enabled && sender != null) {
             queue.scheduleAction(0, sender::deliverRecords);
-            queue.scheduleAction(route.link.delayMicros, sender::flush);
+            queue.scheduleAction(route.getDelayMicros(), sender::flush);
         }
     }
 
@@ -192,13 +190,13 @@ final class TcpSocket {
     }
 
     private long getRoundTripMicros() {
-        return route.link.delayMicros + reverseRoute.link.delayMicros;
+        return route.getDelayMicros() + reverseRoute.getDelayMicros();
     }
 
     /** BBR keeps at most two bandwidth-delay products in flight. */
     private int getMaxWindowBytes() {
         return Math.clamp(
-                2 * route.link.bitsPerSecond / 8 * getRoundTripMicros() / 1_000_000,
+                2 * route.getBitsPerSecond() / 8 * getRoundTripMicros() / 1_000_000,
                 MIN_WINDOW_BYTES,
                 MAX_WINDOW_BYTES);
     }
@@ -211,7 +209,7 @@ final class TcpSocket {
     private void transmitSegment(Segment segment) {
         int packetCount = Math.ceilDiv(segment.length, PACKET_PAYLOAD_BYTES);
         segment.lost = false;
-        segment.delayed = route.link.getQueueMicros(queue.getNowMicros()) > route.link.maxQueueMicros / 2;
+        segment.delayed = route.hasHalfFullQueue();
         route.transmitPacket(
                 segment.length + packetCount * HEADER_BYTES,
                 () -> receiveSegment(segment, packetCount),
@@ -265,7 +263,7 @@ final class TcpSocket {
         if (usesWindow && !probed) {
             // The first burst measures the link. A queue lowers the estimate, which is otherwise half of the rate.
             probed = true;
-            long queuedBytes = route.link.getQueueMicros(queue.getNowMicros()) * route.link.bitsPerSecond / 8_000_000;
+            long queuedBytes = route.getQueueMicros() * route.getBitsPerSecond() / 8_000_000;
             long estimateBytes = getMaxWindowBytes() / 4L * windowBytes / (windowBytes + 2 * queuedBytes);
             windowBytes = Math.clamp(estimateBytes, windowBytes, MAX_PROBED_WINDOW_BYTES);
         }

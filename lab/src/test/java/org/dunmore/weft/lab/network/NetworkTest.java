@@ -100,6 +100,28 @@ class NetworkTest {
         checkCutAndHeal(List.of(network));
     }
 
+    @Test
+    void packetsCrossBothUplinksAndTheLinkBetweenTheirSites() throws IOException {
+        Map<String, Set<Integer>> sites = Map.of("west", Set.of(0), "east", Set.of(1));
+        List<Link> links = List.of(
+                new Link(Link.OUTSIDE, "west", 100, 80, 0.8, 0),
+                new Link(Link.OUTSIDE, "east", 100, 80, 0),
+                new Link("west", "east", 100, 80, 0));
+        Network network = createNamespace(sites, links);
+        network.addFlowCounters(new LinkTable(4, sites, links, Set.of()).listFlows());
+        startProbes(network, 4);
+        Probe west = probes.get(0);
+        assertThat(west.timeTransfer(probes.get(1), 1, PASS_TIMEOUT_MILLIS)).isGreaterThan(300);
+        assertThat(west.timeTransfer(probes.get(1), TRANSFER_BYTES, PASS_TIMEOUT_MILLIS))
+                .isGreaterThan(1300);
+        assertThat(west.timeTransfer(probes.get(2), TRANSFER_BYTES, PASS_TIMEOUT_MILLIS))
+                .isGreaterThan(1100);
+        Map<Integer, Long> bytes = network.readFlowBytes();
+        assertThat(IntStream.range(0, 6).mapToLong(direction -> bytes.get(direction) / TRANSFER_BYTES))
+                .as("transfers by direction")
+                .containsExactly(0L, 2L, 1L, 0L, 1L, 0L);
+    }
+
     private void checkCutAndHeal(List<Network> hosts) throws IOException {
         checkReachability((_, _) -> true);
         List<Flow> cut = Flow.listBetween(List.of(Set.of(0), Set.of(1, 2)), false);

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
-import org.dunmore.weft.lab.scenario.ScenarioGenerator.Feature;
+import org.dunmore.weft.lab.scenario.GeneratedScenario.Feature;
 import org.dunmore.weft.lab.simulator.ParallelSeeds;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

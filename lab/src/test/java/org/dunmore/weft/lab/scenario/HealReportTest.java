@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.lab.load.FlowFloor;
 import org.dunmore.weft.lab.load.Gap;
 import org.dunmore.weft.lab.load.GapMeter;
 import org.dunmore.weft.lab.load.Population;
@@ -22,9 +24,10 @@ class HealReportTest {
     private static final List<Link> LINKS = List.of(
             new Link("a", "b", 50, 8, 0), new Link("b", "c", 600, 0.8, 0.4, 0), new Link("a", "c", 600, 0.08, 0));
 
-    private LinkTable links = new LinkTable(SITES, LINKS, Set.of());
+    private long nowMicros;
+    private LinkTable links = new LinkTable(3, SITES, LINKS, Set.of());
     private Topology connected = new Topology(createPopulation(Set.of()));
-    private GapMeter meter = new GapMeter(createPopulation(Set.of()));
+    private GapMeter meter = new GapMeter(createPopulation(Set.of()), () -> nowMicros);
 
     @Test
     void judgesByTheWidestPath() {
@@ -53,7 +56,7 @@ class HealReportTest {
     @Test
     void avoidsHostileRelays() {
         connected = new Topology(createPopulation(Set.of(1)));
-        meter = new GapMeter(createPopulation(Set.of(1)));
+        meter = new GapMeter(createPopulation(Set.of(1)), () -> nowMicros);
         recordGap(0);
         assertThat(judgeHeal(connected, 0).getFloorSeconds()).isBetween(180.0, 181.0);
     }
@@ -71,6 +74,37 @@ class HealReportTest {
         judgeHeal(connected.withCut(List.of(Set.of(0), Set.of(1, 2))), 0);
         assertThat(judgeHeal(connected, 0).getFloorSeconds()).isBetween(1.8, 1.9);
         assertThat(judgeHeal(connected, 0).getFloorSeconds()).isZero();
+    }
+
+    @Test
+    void flowFloorAddsParallelLinks() {
+        recordGap(0);
+        assertThat(FlowFloor.computeSeconds(judgeHeal(connected, 0).gap(), links))
+                .isBetween(16.3, 16.5);
+    }
+
+    @Test
+    void uplinkLimitsAllLinksOfItsSiteTogether() {
+        links = new LinkTable(
+                3,
+                SITES,
+                Stream.concat(LINKS.stream(), Stream.of(new Link(Link.OUTSIDE, "c", 600, 0.4, 8, 0)))
+                        .toList(),
+                Set.of());
+        recordGap(0);
+        HealReport report = judgeHeal(connected, 0);
+        assertThat(report.getFloorSeconds()).isBetween(36.0, 36.1);
+        assertThat(FlowFloor.computeSeconds(report.gap(), links)).isBetween(36.0, 36.1);
+    }
+
+    @Test
+    void liveTrafficOnHalfOfTheLinksDoublesTheFlowFloor() {
+        recordGap(0);
+        meter.changeTopology(connected);
+        IntStream.range(0, 5500).forEach(_ -> meter.recordEvent(0, 1, ""));
+        nowMicros += 10_000_000;
+        assertThat(FlowFloor.computeSeconds(judgeHeal(connected, 0).gap(), links))
+                .isBetween(32.6, 33.0);
     }
 
     /** Empty bodies compress to almost nothing, so one copy has 18 bytes an event: 1.8 MB. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ScenarioGeneratorTest {
     @Test
     void seedsGiveValidRepeatableScenariosWithEveryFeature() {
-        Set<ScenarioGenerator.Feature> features = EnumSet.noneOf(ScenarioGenerator.Feature.class);
+        Set<GeneratedScenario.Feature> features = EnumSet.noneOf(GeneratedScenario.Feature.class);
         for (long seed = 1; seed <= 100; seed++) {
             ScenarioGenerator generator = new ScenarioGenerator(seed);
             Scenario scenario = generator.getScenario();
@@ -21,15 +21,19 @@ class ScenarioGeneratorTest {
                     .isEqualTo(new ScenarioGenerator(seed).getScenario().source());
             assertThat(scenario.cluster().serverCount).isBetween(20, 150);
             assertThat(scenario.cluster().sites).hasSizeBetween(2, 8);
+            CampScenarioGenerator camps = new CampScenarioGenerator(seed);
+            features.addAll(camps.getFeatures());
+            assertThat(camps.getScenario().source())
+                    .isEqualTo(new CampScenarioGenerator(seed).getScenario().source());
         }
-        assertThat(features).containsExactly(ScenarioGenerator.Feature.values());
+        assertThat(features).containsExactly(GeneratedScenario.Feature.values());
     }
 
     @Test
     void onePairHealLinksExactlyOnePair() {
         LongStream.rangeClosed(1, 100)
                 .mapToObj(ScenarioGenerator::new)
-                .filter(generator -> generator.getFeatures().contains(ScenarioGenerator.Feature.ONE_PAIR))
+                .filter(generator -> generator.getFeatures().contains(GeneratedScenario.Feature.ONE_PAIR))
                 .forEach(generator -> assertThat(countPairsAcrossFirstCut(generator.getScenario()))
                         .isOne());
     }
