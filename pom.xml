@@ -18,6 +18,11 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.classifier>linux-x86_64</native.classifier>
     <accp.version>2.5.0</accp.version>
+    <!-- scripts/test-java.sh sets these for each of its concurrent builds. -->
+    <weft.output>target</weft.output>
+    <weft.skip.library.tests>false</weft.skip.library.tests>
+    <weft.skip.server.tests>false</weft.skip.server.tests>
+    <skipTests>${weft.skip.library.tests}</skipTests>
   </properties>
 
   <dependencyManagement>
@@ -171,6 +176,7 @@
   </dependencies>
 
   <build>
+    <directory>${weft.output}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>

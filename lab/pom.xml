@@ -9,6 +9,7 @@
   <artifactId>weft-lab</artifactId>
 
   <properties>
+    <skipTests>false</skipTests>
     <!-- The simulations are the longest tests, and most use one thread. -->
     <forkCount>2</forkCount>
   </properties>
@@ -75,7 +76,6 @@
                   <goal>test</goal>
                 </goals>
                 <configuration>
-                  <forkCount>1</forkCount>
                   <reportNameSuffix>room-version-12</reportNameSuffix>
                   <systemPropertyVariables>
                     <weft.room.version>MATRIX_12</weft.room.version>

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Runs the given browser tests, or all, in a network namespace of their own. Chromium aborts its requests whenever a
+# Runs the given browser tests, or all, each in a network namespace of its own. Chromium aborts its requests whenever a
 # network interface changes, which other clusters on the machine cause. Nothing in the namespace can reach the internet.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/../web"
 (($# > 0)) || set -- test/*.test.js
 ../weft build >/dev/null
-exec unshare --net sh -c 'ip link set lo up && exec "$@"' sh node --test --test-concurrency=1 --test-reporter=spec "$@"
+printf '%s\0' "$@" | xargs -0 -n 1 -P $(($(nproc) / 16 + 1)) \
+  unshare --net sh -c 'ip link set lo up && exec "$@"' sh node --test --test-reporter=spec

@@ -62,15 +62,9 @@ find_node_problem() {
 
 run_stage() {
   case $1 in
-    # Jazzer only replays its inputs here, so its instrumentation would slow the other tests for nothing.
-    # The order starts the longest simulations early.
-    java)
-      mvn -B -Dstyle.color=never -Plint -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile \
-        "-DforkCount=$(($(nproc) / 4 + 1))" -Dsurefire.runOrder=reversealphabetical clean test
-      ;;
     format) mvn -q -B -Dstyle.color=never spotless:check ;;
     shell) shellcheck --external-sources weft .ci/run scripts/*.sh packaging/*.sh ;;
-    cluster | multi-host | operations | full-disk | rebuild) "scripts/test-$1.sh" ;;
+    java | cluster | multi-host | operations | full-disk | rebuild) "scripts/test-$1.sh" ;;
     scenario-*) ./weft scenario run "scenarios/ci/${1#scenario-}.json" --report "$OUTPUT_DIRECTORY/$1.json" ;;
     *) cd "$1" && npm test ;;
   esac

@@ -8,6 +8,9 @@
   </parent>
   <artifactId>weft-server</artifactId>
 
+  <properties>
+    <skipTests>${weft.skip.server.tests}</skipTests>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.dunmore.weft</groupId>

@@ -182,9 +182,14 @@ final class SimulatedTraffic {
         }
         boolean hasFewRooms = rooms.size() <= MAX_EVENLY_FILLED_ROOM_COUNT;
         WeightedSampler sampler = new WeightedSampler(rooms.size(), index -> Math.pow(index + 1, -roomZipf));
-        int runLength = hasFewRooms ? FILL_RUN_LENGTH : Math.clamp(messageCount / bodiesPerEvent / rooms.size() / RUNS_PER_ROOM, 1, FILL_RUN_LENGTH);
+        int runLength = hasFewRooms
+                ? FILL_RUN_LENGTH
+                : Math.clamp(messageCount / bodiesPerEvent / rooms.size() / RUNS_PER_ROOM, 1, FILL_RUN_LENGTH);
         for (int sentCount = 0; sentCount < messageCount; ) {
-            Population.Room room = rooms.get(hasFewRooms ? simulation.getRandom().nextInt(rooms.size()) : sampler.drawIndex(simulation.getRandom()));
+            Population.Room room = rooms.get(
+                    hasFewRooms
+                            ? simulation.getRandom().nextInt(rooms.size())
+                            : sampler.drawIndex(simulation.getRandom()));
             int server = drawSender(room);
             if (fill.servers().contains(server) && canSend(server)) {
                 int count = Math.min(runLength, Math.ceilDiv(messageCount - sentCount, bodiesPerEvent));
