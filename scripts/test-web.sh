@@ -5,5 +5,5 @@ set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/../web"
 (($# > 0)) || set -- test/*.test.js
 ../weft build >/dev/null
-printf '%s\0' "$@" | xargs -0 -n 1 -P $(($(nproc) / 16 + 1)) \
+printf '%s\0' "$@" | xargs -0 -n 1 -P $(($(nproc) / 10 + 1)) \
   unshare --net sh -c 'ip link set lo up && exec "$@"' sh node --test --test-reporter=spec
