@@ -67,20 +67,20 @@ After a restart there are no checkpoints until old states are read again.
 
 | Property | Honest: ranked | Honest: registers | Forks: ranked | Forks: registers |
 |---|---|---|---|---|
-| Lost demotion or raised threshold | 8,334 | 163 | 10,455 | 178 |
-| Lost promotion | 7,091 | 94 | 9,381 | 76 |
-| Lost ban or kick | 429 | 368 | 494 | 378 |
-| Lost seal | 525 | 131 | 536 | 154 |
-| A revoked change stays | 763 | 6 | 810 | 55 |
-| A change lacks valid grants | 4,702 | 152 | 7,801 | 216 |
-| A join lacks valid grants | 609 | 447 | 938 | 610 |
-| A cancellation lacks a valid cause | 7,340 | 519 | 9,159 | 992 |
-| A forbidden fork acts | | | 2,660 | 2,582 |
-| A forbidden join acts | | | 426 | 174 |
+| Lost demotion or raised threshold | 8,334 | 161 | 10,455 | 175 |
+| Lost promotion | 7,091 | 87 | 9,381 | 71 |
+| Lost ban or kick | 429 | 371 | 494 | 381 |
+| Lost seal | 525 | 129 | 536 | 152 |
+| A revoked change stays | 763 | 0 | 810 | 51 |
+| A change lacks valid grants | 4,702 | 147 | 7,801 | 211 |
+| A join lacks valid grants | 609 | 450 | 938 | 611 |
+| A cancellation lacks a valid cause | 7,340 | 132 | 9,159 | 587 |
+| A forbidden fork acts | | | 2,660 | 2,584 |
+| A forbidden join acts | | | 426 | 175 |
 | Forks act after a creator's ban | | | 4 | 0 |
 | Forks act after the lowest user's ban | | | 125 | **286** |
-| Forks demote an equal or higher user | | | 296 | 35 |
-| Forks remove such a user | | | 378 | 153 |
+| Forks demote an equal or higher user | | | 296 | 32 |
+| Forks remove such a user | | | 378 | 152 |
 
 In the first 1,000 honest histories registers lose more bans and kicks, 13 against 11. That sample cannot resolve the difference, so `RegisterPropertyTest` compares every row on 10,000.
 The incremental resolution equals `ReferenceRegisters` in any order of arrival. The checker, which was written from the page alone, agreed on 3,000 of 3,000 graphs at its first run.

@@ -42,18 +42,19 @@ class Reader {
   }
 
   /** @param {Register} register @param {Operation | undefined} base */
-  listRivals(register, base) {
+  listRivals(register, base, includesOverridden = false) {
     return register.writes.filter((write) => {
-      const isRival = this.subject.follows(write.event)
-        ? !base || (write.index > base.index && write.event.hasAncestor(base.event))
+      const status = this.snapshot.getStatus(write);
+      if (status !== "valid" && !(includesOverridden && status === "overridden")) return false;
+      return this.subject.follows(write.event)
+        ? status === "valid" && (!base || (write.index > base.index && write.event.hasAncestor(base.event)))
         : !this.subject.precedesOrEquals(write.event);
-      return isRival && this.snapshot.getStatus(write) === "valid";
     });
   }
 
   /**
    * @param {string} section @param {string} name
-   * @param {{isSender?: boolean, includesUndecided?: boolean, defaultName?: string}} options
+   * @param {{isSender?: boolean, includesUndecided?: boolean, inherits?: boolean, defaultName?: string}} options
    * @returns {number[]}
    */
   readEntry(section, name, options = {}) {
@@ -62,11 +63,17 @@ class Reader {
     const skippedStatuses = options.isSender ? ["canceled"] : ["canceled", "overridden"];
     const base = this.findBase(register, (write) => !skippedStatuses.includes(getStatus(write)));
     const omitsOwnWrites = section === "users" && (!options.isSender || this.subject.writesOwnLevel);
-    const writes = this.listRivals(register, base).filter(({ event }) => !omitsOwnWrites || event.sender !== name);
+    const writes = this.listRivals(register, base, !options.isSender).filter(
+      ({ event }) => !omitsOwnWrites || event.sender !== name,
+    );
     if (base && (options.includesUndecided || getStatus(base) !== "undecided")) writes.push(base);
     const levels = [...new Set(writes.map((write) => write.entry?.level ?? null))];
     const integers = levels.filter((level) => level !== null);
-    if (base && integers.length === levels.length) return integers;
+    const needsDefault = !base || integers.length < levels.length;
+    if (options.inherits && base && getStatus(base) === "undecided" && base.event.sender !== name) {
+      integers.push(createReader(this.snapshot, base).getInheritedLevel(section, name));
+    }
+    if (!needsDefault) return integers;
     if (section === "") return [...integers, PROPERTY_DEFAULTS[name]];
     const defaultName = section === "users" ? "users_default" : options.defaultName;
     return defaultName ? [...integers, ...this.readEntry("", defaultName, options)] : integers;
@@ -91,6 +98,36 @@ class Reader {
   /** @param {string} userId */
   getTargetLevel(userId) {
     return this.snapshot.creators.has(userId) ? Infinity : Math.max(...this.readEntry("users", userId));
+  }
+
+  /** @param {string} section @param {string} name @returns {number} */
+  getInheritedLevel(section, name) {
+    return Math.max(...this.readEntry(section, name, { inherits: true }));
+  }
+
+  /** @param {Register} register */
+  hasRivalBesideValidBase(register) {
+    const { getStatus } = this.snapshot;
+    const base = this.findBase(register, (write) => ["valid", "undecided"].includes(getStatus(write)));
+    if (!base || getStatus(base) !== "valid") return false;
+    return this.listRivals(register, base).some(({ event }) => !event.hasAncestor(base.event));
+  }
+
+  isStillJoined() {
+    const { getStatus } = this.snapshot;
+    const register = this.table.getRegister("presence", this.subject.sender);
+    const cited = this.findBase(register, () => true);
+    if (!cited || !isRemoval(cited) || getStatus(cited) === "valid") return false;
+    const earlierWrites = register.writes.filter(({ event }) => this.subject.follows(event));
+    const endingWrites = earlierWrites
+      .filter((write) => write.kind === "join" || getStatus(write) === "valid")
+      .reverse();
+    return earlierWrites.some(
+      (join) =>
+        join.kind === "join" &&
+        !endingWrites.some((write) => write.index > join.index && write.event.hasAncestor(join.event)) &&
+        isStanding(this.snapshot, join),
+    );
   }
 
   /** @param {string} stateKey Of a seal. */
@@ -185,7 +222,24 @@ export function checkOperation(snapshot, operation, queueLevel) {
   if (entry.level === null && entry.section === "users" && level < reader.getProperty("users_default"))
     return "canceled";
   if (mayChangeTarget(entry, event.sender, level, oldLevel)) return "valid";
-  return reader.getProperty("users_default") < level ? "overridden" : "canceled";
+  const register = snapshot.table.getRegister(entry.section, entry.name);
+  return reader.getProperty("users_default") < level && !reader.hasRivalBesideValidBase(register)
+    ? "overridden"
+    : "canceled";
+}
+
+/** Step 5 of the queue. @param {Snapshot} snapshot @param {Operation} operation @param {number} level */
+export function outranksInheritedLevel(snapshot, operation, level) {
+  const { kind, entry, event } = operation;
+  if (!isRemoval(operation) && (kind !== "level" || entry?.name === event.sender)) return true;
+  const { section, name } = entry ?? { section: "users", name: event.stateKey };
+  const reader = createReader(snapshot, operation);
+  const targetLevels = [reader.getInheritedLevel(section, name)];
+  const standing = reader.findBase(snapshot.table.getRegister(section, name), (write) => isStanding(snapshot, write));
+  if ((standing?.entry?.level ?? null) === null) targetLevels.push(reader.getProperty("users_default"));
+  return targetLevels.every((targetLevel) =>
+    entry ? mayChangeTarget(entry, event.sender, level, targetLevel) : targetLevel < level,
+  );
 }
 
 /** @param {Reader} reader @param {Operation} operation Neither a level nor a threshold. @param {number} level */
@@ -198,7 +252,7 @@ function meetsRequirements(reader, { kind, event }, level) {
       return (
         event.followsRootOnly ||
         (reader.isUnbanned(stateKey) &&
-          (reader.hasJoinRule(3) || (reader.hasJoinRule(1) && reader.isInvited())) &&
+          (reader.hasJoinRule(3) || (reader.hasJoinRule(1) && reader.isInvited()) || reader.isStillJoined()) &&
           !reader.listPresenceRivals(undefined).some((write) => isRemoval(write) && !event.hasAncestor(write.event)))
       );
     case "knock":

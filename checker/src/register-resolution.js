@@ -1,7 +1,7 @@
 // "Resolution" and "The state" of docs/registers.md.
 import { MEMBER } from "./event-types.js";
 import { addBits, getValue, intersectBits, listBits, setValues } from "./persistent-array.js";
-import { checkOperation, createReader } from "./register-check.js";
+import { checkOperation, createReader, outranksInheritedLevel } from "./register-check.js";
 import { compareOrder, OperationTable } from "./register-operations.js";
 
 /** @typedef {import("./persistent-array.js").PersistentArray} PersistentArray */
@@ -196,13 +196,16 @@ export class RegisterResolver {
       });
       const { operation, level, isConfirmation } = item;
       if (snapshot.getStatus(operation) !== "undecided") continue;
-      const status = checkOperation(snapshot, operation, level);
-      const senderLevel =
-        status === "valid" && !isConfirmation ? createReader(snapshot, operation).getSenderLevel(true) : level;
-      const nextItem =
-        senderLevel < level ? createItem(operation, senderLevel) : this.#findConfirmation({ status, item });
-      if (senderLevel >= level) decisions.set(operation, { status, item });
-      if (nextItem) insertItem(queue, nextItem);
+      const minLevel = isConfirmation ? level : Math.min(level, createReader(snapshot, operation).getSenderLevel(true));
+      let status = checkOperation(snapshot, operation, minLevel);
+      if (status !== "canceled" && minLevel < level) {
+        insertItem(queue, createItem(operation, minLevel));
+        continue;
+      }
+      if (status === "valid" && !outranksInheritedLevel(snapshot, operation, level)) status = "canceled";
+      decisions.set(operation, { status, item });
+      const confirmation = this.#findConfirmation({ status, item });
+      if (confirmation) insertItem(queue, confirmation);
     }
     return decisions;
   }
