@@ -261,6 +261,28 @@ class RestoreAccessTest extends FederationFixture {
     }
 
     @Test
+    void sendOfAUserWhoseJoinIsLostWaitsForTheMemberThatHoldsIt() throws Exception {
+        addSouth();
+        JsonClient carol = federation.registerUser("north", "carol");
+        alice.post("/rooms/" + roomId + "/invite", Map.of("user_id", "@carol:north"));
+        createBackup("first");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        awaitEqualRooms();
+        federation.stopServer("south");
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(getDataDirectory());
+        runOn("north", "restore", directory.resolve("first"));
+        federation.startServer("north");
+
+        String path = "/rooms/" + roomId + "/send/m.room.message/1";
+        Map<String, String> content = Map.of("msgtype", "m.text", "body", "text");
+        assertThatThrownBy(() -> carol.sendRequest("PUT", path, content)).hasMessageContaining("that its disk lacks");
+        federation.startServer("south");
+        awaitEqualRooms();
+        assertThat(carol.sendRequest("PUT", path, content).has("event_id")).isTrue();
+    }
+
+    @Test
     void leavesTheKeyInTheDataDirectory() throws IOException {
         createBackup("first");
         federation.editConfig("north", "data_directory = \"data\"", "data_directory = \".\"");

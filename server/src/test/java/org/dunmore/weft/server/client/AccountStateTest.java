@@ -15,6 +15,7 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DataLoss;
@@ -131,6 +132,31 @@ class AccountStateTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"-600000, false", "600000, false", "0, true"})
+    void deactivationEndsALostJoinWithAnyTimestampOrContent(long clockOffsetMillis, boolean isErased) {
+        String roomId = createRoom("private_chat");
+        MemoryStore backup = createBackup();
+        inviteNurse(roomId);
+        south.eventClockOffsetMillis = clockOffsetMillis;
+        getNurse().joinRoom(roomId).assertOk();
+        exchangeEvents();
+        restoreBackup(backup);
+        deactivateNurse();
+        startServer(south.store);
+        exchangeEvents();
+        if (isErased) {
+            Room room = south.getRoom(roomId);
+            ApiFixture.runOnLoop(() -> room.eraseContent(
+                    room.getCurrentState().get(EventTypes.MEMBER, NURSE_ID).getPosition(), null));
+        }
+        assertThat(getMembership(roomId)).isEqualTo(Membership.JOIN);
+
+        healAndSweep();
+
+        assertThat(getMembership(roomId)).isEqualTo(Membership.LEAVE);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {-600_000, 600_000})
     void deactivationEndsALostInviteWithAnyTimestamp(long clockOffsetMillis) {
         String roomId = createRoom("private_chat");
@@ -190,16 +216,23 @@ class AccountStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void deactivationInEitherOfTwoDivergedStoresHolds(boolean isInBackup) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void deactivationInEitherOfTwoDivergedStoresHolds(boolean isInBackup, boolean isConcurrentlyReactivated) {
         String roomId = createPrivateRoomWithNurse();
         suspendNurse();
         MemoryStore suspended = createBackup();
         deactivateNurse();
         MemoryStore deactivated = createBackup();
-        MemoryStore backup = isInBackup ? deactivated : suspended;
+        MemoryStore other = suspended;
+        if (isConcurrentlyReactivated) {
+            startServer(suspended);
+            reactivateNurse();
+            resetPassword();
+            other = createBackup();
+        }
+        MemoryStore backup = isInBackup ? deactivated : other;
 
-        south.addReplacedLog(isInBackup ? suspended : deactivated, backup);
+        south.addReplacedLog(isInBackup ? other : deactivated, backup);
         startServer(backup);
         healAndSweep();
 

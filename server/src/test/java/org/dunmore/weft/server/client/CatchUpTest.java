@@ -196,6 +196,21 @@ class CatchUpTest {
 
     @ParameterizedTest
     @CsvSource({"3600000", "-3600000"})
+    void inviteFromBeforeTheStartCausesNoDenialWhateverTheClock(long clockStepMillis) {
+        alice.post("/rooms/" + roomId + "/invite", "{'user_id':'%s'}".formatted(bob.id)).assertOk();
+        server.nowMillis -= clockStepMillis;
+        server.restartServer();
+        recovery.authoredPositions.clear();
+        recovery.lacksEvents = true;
+        server.nowMillis += clockStepMillis;
+        bob.sendText(roomId, "text").assertError(503, CATCHING_UP);
+
+        recovery.lacksEvents = false;
+        bob.sendText(roomId, "text").assertError(403, "M_FORBIDDEN");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600000", "-3600000"})
     void onlyALeaveSinceTheStartIsFinalWhateverTheClock(long clockStepMillis) {
         bob.joinRoom(roomId).assertOk();
         bob.post("/rooms/" + roomId + "/leave", "{}").assertOk();
