@@ -20,3 +20,11 @@ a future message. The hash covers the request's body, since a device that is cre
 
 A send costs two more SHA-256 hashes, and a commit one frame for each holder, at most 200 a second after the burst. The effect on send throughput was not measured.
 With two processes, 3,000 of 3,000 retries after a restore returned the first event's ID.
+
+## Rooms without another server
+
+The server log made such a room's events return, while their tags still waited on the lost disk for a member. So each retry after a restore or a wipe
+created a second event: 41 times in three recorded runs with random faults. The log's replicas now hold those tags, which removes the separate queue.
+A wiped server does not know its replicas, so it asks every peer for tags, not only those that list a room. That costs two frames for each peer after a loss.
+
+A replicated table of transaction IDs was not built: it would add a signed record to each message, where a tag has 16 bytes.

@@ -79,7 +79,6 @@ final class PeerComparison {
     private boolean awaitsPage;
     private int nextCursor;
     private boolean listed;
-    private boolean hasListedHeldRoom;
 
     /** When the latest page or the tags were requested. */
     private long requestMillis;
@@ -280,8 +279,9 @@ final class PeerComparison {
         return deadline.hasExpired() && (difference == null || difference.deadline.hasExpired());
     }
 
+    /** Any peer may hold tags, because the list of this server's replicas may be lost too. */
     private boolean needsTags() {
-        return !tagsReceived && (hasListedHeldRoom || !creditedRoomIds.isEmpty()) && recovery.isLossSuspected();
+        return !tagsReceived && recovery.isLossSuspected();
     }
 
     private boolean isListing() {
@@ -310,7 +310,6 @@ final class PeerComparison {
             creditRoom(connection, roomId);
         }
         if (room != null) {
-            hasListedHeldRoom = true;
             checkOwnChain(room);
         }
         if (holdsListedEvents(entry)) {

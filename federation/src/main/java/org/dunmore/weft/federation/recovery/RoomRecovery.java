@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.Collection;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -374,6 +375,11 @@ public final class RoomRecovery implements RecoveryGate {
     @Override
     public boolean isLossSuspected() {
         return lossSuspected;
+    }
+
+    /** Sets the server log's replicas, which hold the tags of rooms without another member. */
+    public void setReplicas(Collection<Peer> replicas) {
+        transactions.setReplicas(Set.copyOf(replicas));
     }
 
     /** Sets the test for records of the server log that are still returning, which keep a recovery from finishing. */

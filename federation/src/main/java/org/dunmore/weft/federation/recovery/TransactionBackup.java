@@ -11,6 +11,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -24,6 +26,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message.TagAction;
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the link from a client's transaction to its event across a loss of the disk, as a tag that nearby members hold
- * (journal/transactions-after-restore.md).
+ * (journal/transactions-after-restore.md). In a room without another member, the replicas of the server log hold it, as they do the event.
  *
  * <p>A tag is two words. The second is the event's sequence and 32 bits of its ID, masked by the transaction's keyed hash.
  * The first is another part of that hash, masked by the keyed hash of the second. So a holder can neither read nor alter it.
@@ -72,10 +75,7 @@ final class TransactionBackup {
     private final TokenBucket budget = new TokenBucket(TAGS_PER_SECOND, BURST_TAG_COUNT);
     private final ArrayDeque<Tag> waitingTags = new ArrayDeque<>();
 
-    /** The newest {@link #MAX_WAITING_TAGS} of rooms without another member. A server that joins one takes its events. */
-    private final ArrayDeque<Tag> unsharedTags = new ArrayDeque<>();
-
-    /** The tags that newer ones have displaced from the two queues above. */
+    /** The tags that newer ones have displaced from {@link #waitingTags}. */
     private final ArrayDeque<Tag> backlogTags = new ArrayDeque<>();
 
     private final List<Connection> connections = new ArrayList<>();
@@ -89,6 +89,7 @@ final class TransactionBackup {
     /** The rows of delivered and dropped tags. Most are deleted with the next send, and so need no write of their own. */
     private final List<Long> obsoleteRowNumbers = new ArrayList<>();
 
+    private Set<Peer> replicas = Set.of();
     private long nextRowNumber;
     private boolean sendScheduled;
     private boolean hasRecoveredTags;
@@ -99,7 +100,7 @@ final class TransactionBackup {
         retryAlarm = new Alarm(context.scheduler(), this::sendWaitingTags);
         backlogAlarm = new Alarm(context.scheduler(), this::sendBacklogTags);
         pruneAlarm = new Alarm(context.scheduler(), this::pruneRows);
-        context.rooms().addTypeListener(EventTypes.MEMBER, (room, _) -> requeueUnsharedTags(room));
+        context.rooms().addTypeListener(EventTypes.MEMBER, (room, _) -> retryTags(room));
         // Ed25519 is deterministic, so the secret survives with the key file.
         secret = Sha256.hash(context.identity().signingKey().sign("weft transaction tag secret".getBytes(UTF_8)));
         context.store().scanPrefix(Table.RECOVERED_TAGS.createKey(), (_, _) -> {
@@ -107,6 +108,14 @@ final class TransactionBackup {
             return false;
         });
         loadUnsentTags();
+    }
+
+    void setReplicas(Set<Peer> peers) {
+        if (!peers.equals(replicas)) {
+            replicas = peers;
+            retryAlarm.wakeNow();
+            scheduleBacklog();
+        }
     }
 
     /** The tag leaves after the same sync as its event, so that both share a packet. */
@@ -200,15 +209,9 @@ final class TransactionBackup {
         } else {
             Map<Room, List<Connection>> holders = new HashMap<>();
             List<Tag> tags = new ArrayList<>();
-            waitingTags.removeIf(tag -> {
-                if (!holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty()) {
-                    return tags.add(tag);
-                }
-                return tag.room.getServers().getJoinedServers().size() <= 1 && unsharedTags.add(tag);
-            });
+            waitingTags.removeIf(tag -> !holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty() && tags.add(tag));
             sendTags(tags, holders);
         }
-        moveExcessToBacklog(unsharedTags, MAX_WAITING_TAGS);
         moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
     }
 
@@ -284,12 +287,8 @@ final class TransactionBackup {
         return connection.wasHeardSince(sent.sentMillis + DELIVERY_MILLIS);
     }
 
-    private void requeueUnsharedTags(Room room) {
-        List<Tag> tags =
-                unsharedTags.stream().filter(tag -> tag.room.equals(room)).toList();
-        if (!tags.isEmpty()) {
-            unsharedTags.removeIf(tag -> tag.room.equals(room));
-            tags.reversed().forEach(waitingTags::addFirst);
+    private void retryTags(Room room) {
+        if (waitingTags.stream().anyMatch(tag -> tag.room.equals(room))) {
             retryAlarm.wakeNow();
         }
         scheduleBacklog();
@@ -389,6 +388,9 @@ final class TransactionBackup {
 
     /** Among equally near members the busiest connections come first, since they most likely carry the event too. */
     private List<Connection> selectHolders(Room room) {
+        Predicate<Peer> isHolder = room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals)
+                ? replicas::contains
+                : peer -> room.getServers().isJoined(peer.getName());
         List<Connection> members = new ArrayList<>(NEAR_HOLDER_COUNT + 1);
         for (Connection connection : connections) {
             int index = members.size();
@@ -397,7 +399,7 @@ final class TransactionBackup {
             }
             if (index < NEAR_HOLDER_COUNT
                     && connection.isOpen()
-                    && room.getServers().isJoined(connection.getPeer().getName())) {
+                    && isHolder.test(connection.getPeer())) {
                 members.add(index, connection);
                 if (members.size() > NEAR_HOLDER_COUNT) {
                     members.removeLast();

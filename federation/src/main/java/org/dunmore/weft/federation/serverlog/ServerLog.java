@@ -348,6 +348,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         Set<Peer> selection = selector.selectPeers(incumbents);
         selection.forEach(this::openReplica);
         replicas.forEach((peer, replica) -> replica.setSelected(selection.contains(peer)));
+        recovery.setReplicas(selection);
     }
 
     private void updateRoster() {

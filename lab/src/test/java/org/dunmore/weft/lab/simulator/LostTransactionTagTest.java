@@ -76,6 +76,30 @@ class LostTransactionTagTest {
         assertTagReturnsAfterRestore(snapshot);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void tagOfAnUnsharedRoomReturnsFromAReplica(boolean isSentInSplit, boolean isWiped) {
+        fixture.simulation().enableServerLogs();
+        IntStream.range(0, 2).forEach(index -> fixture.restartServer(index, _ -> {}));
+        SimulatedServer.Snapshot snapshot = server.takeSnapshot();
+        fixture.awaitEvent(
+                1, fixture.simulation().awaitResult(fixture.getUser(0).leaveRoom(fixture.roomId())));
+        if (isSentInSplit) {
+            fixture.splitNetwork(1);
+        }
+        fixture.simulation().runFor(60_000);
+        EventId eventId = sendTransaction(0);
+        fixture.getNetwork().healNetwork();
+        fixture.simulation().runFor(60_000);
+
+        fixture.restartServer(1, isWiped ? SimulatedServer::wipeDisk : stopped -> stopped.restoreBackup(snapshot));
+        fixture.simulation().runFor(60_000);
+
+        assertThat(server.getNode().getRecovery().findRecoveredEvent(fixture.getRoom(1), createTransaction(0)))
+                .extracting(StoredEvent::getId)
+                .isEqualTo(eventId);
+    }
+
     /** The other tags use up the burst of the rate limit. */
     @Test
     void tagThatWaitsForTheRateLimitSurvivesARestart() {
