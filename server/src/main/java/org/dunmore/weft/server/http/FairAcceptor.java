@@ -134,6 +134,10 @@ final class FairAcceptor extends ChannelInboundHandlerAdapter {
         @Override
         public void run() {
             waitingConnections.remove(this);
+            if (listenerContext.executor().isShuttingDown()) {
+                closeChannel();
+                return;
+            }
             lease.close();
             // The listener and the channel have one event loop, so this call builds the pipeline before it returns.
             listenerContext.fireChannelRead(channel);
