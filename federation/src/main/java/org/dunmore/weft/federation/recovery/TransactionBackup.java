@@ -209,7 +209,8 @@ final class TransactionBackup {
         } else {
             Map<Room, List<Connection>> holders = new HashMap<>();
             List<Tag> tags = new ArrayList<>();
-            waitingTags.removeIf(tag -> !holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty() && tags.add(tag));
+            waitingTags.removeIf(tag ->
+                    !holders.computeIfAbsent(tag.room, this::selectHolders).isEmpty() && tags.add(tag));
             sendTags(tags, holders);
         }
         moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
@@ -388,18 +389,17 @@ final class TransactionBackup {
 
     /** Among equally near members the busiest connections come first, since they most likely carry the event too. */
     private List<Connection> selectHolders(Room room) {
-        Predicate<Peer> isHolder = room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals)
-                ? replicas::contains
-                : peer -> room.getServers().isJoined(peer.getName());
+        Predicate<Peer> isHolder =
+                room.getServers().getJoinedServers().stream().allMatch(context.getServerName()::equals)
+                        ? replicas::contains
+                        : peer -> room.getServers().isJoined(peer.getName());
         List<Connection> members = new ArrayList<>(NEAR_HOLDER_COUNT + 1);
         for (Connection connection : connections) {
             int index = members.size();
             while (index > 0 && isBetterHolder(connection, members.get(index - 1))) {
                 index--;
             }
-            if (index < NEAR_HOLDER_COUNT
-                    && connection.isOpen()
-                    && isHolder.test(connection.getPeer())) {
+            if (index < NEAR_HOLDER_COUNT && connection.isOpen() && isHolder.test(connection.getPeer())) {
                 members.add(index, connection);
                 if (members.size() > NEAR_HOLDER_COUNT) {
                     members.removeLast();

@@ -26,6 +26,7 @@ import org.dunmore.weft.server.Server;
 import org.dunmore.weft.server.SystemTime;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.FileSearch;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.RocksDBException;
@@ -197,6 +198,34 @@ class EraseCommandTest extends FederationFixture {
         runOn("north", "erase");
         assertThat(searchExport("north")).isEmpty();
         assertThat(alice.get("/rooms/" + roomId + "/messages?dir=b").toString()).doesNotContain("patient-returned!");
+    }
+
+    @Test
+    void anErasureByTheOperatorIsRepeatedOnAnEventThatAPeerReturnsAfterADiskLoss() throws Exception {
+        JsonClient bob = addSouth();
+        runOn("north", "backup", directory.resolve("backup"));
+        String target = sendMessage(bob, "patient-refetched!");
+        awaitEqualRooms();
+        redactEvent(target);
+        runOn("north", "erase", roomId, target);
+        awaitEqualRooms();
+        waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/status")
+                .at("/server_log/replicas/0/current")
+                .asBoolean(false));
+        assertThat(searchExport("south")).hasSize(1);
+
+        federation.stopServer("north");
+        DataDirectories.deleteDirectory(directory.resolve("north/data"));
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+        awaitEqualRooms();
+
+        assertThat(alice.get("/rooms/" + roomId + "/event/" + target).path("content"))
+                .isEmpty();
+        runOn("north", "erase");
+        assertThat(searchExport("north")).isEmpty();
     }
 
     @Test

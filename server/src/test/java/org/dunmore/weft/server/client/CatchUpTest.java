@@ -197,7 +197,8 @@ class CatchUpTest {
     @ParameterizedTest
     @CsvSource({"3600000", "-3600000"})
     void inviteFromBeforeTheStartCausesNoDenialWhateverTheClock(long clockStepMillis) {
-        alice.post("/rooms/" + roomId + "/invite", "{'user_id':'%s'}".formatted(bob.id)).assertOk();
+        alice.post("/rooms/" + roomId + "/invite", "{'user_id':'%s'}".formatted(bob.id))
+                .assertOk();
         server.nowMillis -= clockStepMillis;
         server.restartServer();
         recovery.authoredPositions.clear();
