@@ -60,4 +60,4 @@ These need damage to both copies, or to data that has no copy yet.
 
 - An event behind one that exists nowhere cannot keep its ID, because no peer accepts an event without its ancestors.
 - A destroyed redaction is undone until another server returns it. [withheld-rows.md](withheld-rows.md) covers destroyed changes of credentials.
-- A room whose later state or redactions wait behind a gap can answer wrongly or not at all. It does not answer, and takes no message, which breaks P3 for that room.
+- [rooms-with-gaps.md](rooms-with-gaps.md) has the limits of a room whose events wait behind a gap.

@@ -343,7 +343,12 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CompletableFuture<Void> prepareMessage(RoomId roomId) {
-        return recovery.prepareSend(roomId).thenCompose(_ -> awaitReplica(roomId, RoomReplica::prepareMessage));
+        return recovery.prepareClientSend(roomId).thenCompose(_ -> awaitReplica(roomId, RoomReplica::prepareMessage));
+    }
+
+    @Override
+    public CompletableFuture<Void> prepareClientSend(RoomId roomId) {
+        return recovery.prepareClientSend(roomId).thenCompose(_ -> awaitReplica(roomId, RoomReplica::prepareSend));
     }
 
     private CompletableFuture<Void> awaitReplica(

@@ -23,6 +23,11 @@ public interface RoomGateway {
      */
     CompletableFuture<Void> prepareSend(RoomId roomId);
 
+    /** Like {@link #prepareSend}, but does not wait for the end of pending restrictions, which the caller must check. */
+    default CompletableFuture<Void> prepareClientSend(RoomId roomId) {
+        return prepareSend(roomId);
+    }
+
     /** Like {@link #prepareSend}, for events without a state key, which need not wait for a pack's authorization. */
     default CompletableFuture<Void> prepareMessage(RoomId roomId) {
         return prepareSend(roomId);

@@ -165,7 +165,7 @@ public final class LogSalvage implements RowContext {
         byte[] certificate = row.getSequence() == 1
                 ? requireNonNull(originsByIndex.get(row.getOriginIndex())).encoded()
                 : new byte[0];
-        return new SalvagedEvent(event, row.getSignature(), certificate, replacedId);
+        return new SalvagedEvent(event, row.getSignature(), certificate, replacedId, row.isAccepted());
     }
 
     /** Returns null if the text is missing. */

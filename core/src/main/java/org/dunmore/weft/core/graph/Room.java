@@ -245,6 +245,15 @@ public final class Room {
         return stateGraph.getState(currentFrontier);
     }
 
+    public PendingRestrictions getRestrictions() {
+        return registry.getRestrictions(id);
+    }
+
+    /** See {@link PendingRestrictions#excludesServer}. */
+    public boolean isWithheldFrom(String serverName) {
+        return getRestrictions().excludesServer(this, serverName);
+    }
+
     public RoomServers getServers() {
         return servers;
     }

@@ -57,6 +57,8 @@ public final class RoomRegistry {
     private final List<ErasureListener> erasureListeners = new ArrayList<>();
     private final List<Consumer<Room>> deletionListeners = new ArrayList<>();
     private final DeletedRooms deletedRooms;
+    private final Map<RoomId, PendingRestrictions> restrictionsByRoom = new HashMap<>();
+    private final List<Consumer<Room>> restrictionListeners = new ArrayList<>();
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
     private int nextRoomNumber;
@@ -191,6 +193,25 @@ public final class RoomRegistry {
     /** Sets the callback for the position of each new event that arrived erased, with a proof. */
     public void setImportedProofListener(ObjIntConsumer<Room> listener) {
         importedProofListener = listener;
+    }
+
+    /** Registers a callback for after {@link #setRestrictions}. */
+    public void addRestrictionListener(Consumer<Room> listener) {
+        restrictionListeners.add(listener);
+    }
+
+    /** Sets the result of {@link Room#getRestrictions}, also for a room that has no event yet. */
+    public void setRestrictions(RoomId roomId, PendingRestrictions restrictions) {
+        restrictionsByRoom.put(roomId, restrictions);
+        restrictionsByRoom.remove(roomId, PendingRestrictions.NONE);
+        Room room = findRoom(roomId);
+        if (room != null) {
+            restrictionListeners.forEach(listener -> listener.accept(room));
+        }
+    }
+
+    PendingRestrictions getRestrictions(RoomId roomId) {
+        return restrictionsByRoom.isEmpty() ? PendingRestrictions.NONE : restrictionsByRoom.getOrDefault(roomId, PendingRestrictions.NONE);
     }
 
     public ErasureCodes getErasureCodes() {

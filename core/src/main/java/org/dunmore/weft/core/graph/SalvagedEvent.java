@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param event cites {@link EventId#ZERO} in place of each parent whose row was unreadable
  * @param certificate that of the origin if the event starts its chain, and otherwise empty
  * @param replacedId the latest earlier event of that log with the same type and state key, or {@link EventId#ZERO}
+ * @param isAccepted the event's verdict in that log
  */
-public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] certificate, EventId replacedId) {
+public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] certificate, EventId replacedId, boolean isAccepted) {
     public static SalvagedEvent read(ByteReader in) {
         Event event = new Event(
                 EventId.read(in),
@@ -41,7 +42,7 @@ public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] cer
                         in.readBoolean() ? Erasure.read(in) : null));
         byte[] signature = in.readBytes(in.readVarint());
         return new SalvagedEvent(
-                event, signature.length == 0 ? null : signature, in.readBytes(in.readVarint()), EventId.read(in));
+                event, signature.length == 0 ? null : signature, in.readBytes(in.readVarint()), EventId.read(in), in.readBoolean());
     }
 
     /** Returns whether the fields of {@code event} hash to the ID that it states. */
@@ -66,5 +67,6 @@ public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] cer
         Optional.ofNullable(body.erasure()).ifPresent(erasure -> erasure.write(out));
         out.writeSizedBytes(signature == null ? new byte[0] : signature).writeSizedBytes(certificate);
         replacedId.write(out);
+        out.writeBoolean(isAccepted);
     }
 }

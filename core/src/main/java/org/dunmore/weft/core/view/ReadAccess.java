@@ -46,7 +46,7 @@ public final class ReadAccess {
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
-        memberEvent = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        memberEvent = room.getRestrictions().removesUser(userId) ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
         departure = Memberships.findDeparture(memberEvent);
     }
 
@@ -58,7 +58,7 @@ public final class ReadAccess {
         return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
     }
 
-    /** Returns the user's member event in the current state. */
+    /** Returns the user's member event in the current state, unless a pending restriction removes the user. */
     public @Nullable StateEvent getMemberEvent() {
         return memberEvent;
     }
@@ -208,6 +208,6 @@ public final class ReadAccess {
             cachedSetting = settings.getSetting(setting.getPosition());
             cachedSettingPosition = setting.getPosition();
         }
-        return cachedSetting;
+        return cachedSetting == HistoryVisibility.WORLD_READABLE && room.getRestrictions().requiresMembership() ? HistoryVisibility.SHARED : cachedSetting;
     }
 }

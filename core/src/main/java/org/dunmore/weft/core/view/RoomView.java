@@ -32,7 +32,7 @@ public final class RoomView {
     private RoomState state = RoomState.EMPTY;
     private int frontier = StateGraph.EMPTY_FRONTIER;
 
-    /** Changes with each new redaction, each erasure and each change of a seal. */
+    /** Changes with each new redaction, each erasure and each change of a seal or of the pending restrictions. */
     private int ruleVersion;
 
     /** The length of the log at the last call of {@link #updateState}. No later event has been shown. */
@@ -179,12 +179,12 @@ public final class RoomView {
     /** Returns true only if no redaction or seal affects the event {@code id} of {@code sender}. Reads no row. */
     public boolean isUnmoderated(EventId id, String sender) {
         updateState();
-        return !redactions.isTargeted(id) && !seals.namesSender(sender);
+        return !redactions.isTargeted(id) && !seals.namesSender(sender) && !room.getRestrictions().hidesEvent(id, sender);
     }
 
     /** Returns whether any redaction names {@code event}, in effect or not. */
     public boolean isRedactionTarget(StoredEvent event) {
-        return redactions.isTargeted(event);
+        return redactions.isTargeted(event) || room.getRestrictions().hidesEvent(event);
     }
 
     public ViewDependencies createDependencies() {
@@ -238,6 +238,10 @@ public final class RoomView {
         }
     }
 
+    void handleRestrictionsChanged() {
+        ruleVersion++;
+    }
+
     void markRestricted() {
         restricted = true;
     }
@@ -257,7 +261,7 @@ public final class RoomView {
         dependencies.hasRedaction |= isTargeted;
         StoredEvent redaction =
                 isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
-        return redaction == null && body.erasure() != null ? event : redaction;
+        return redaction == null && (body.erasure() != null || room.getRestrictions().hidesEvent(event)) ? event : redaction;
     }
 
     private int findBanPosition(String userId) {

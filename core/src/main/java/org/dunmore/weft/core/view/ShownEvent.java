@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An event as the view rules present it. It retains a segment of the log, so do not keep it.
  *
- * @param redaction the redaction that takes effect on the event; else the event itself if it is erased; else null
+ * @param redaction the redaction that takes effect on the event; else the event itself if it is erased or a pending restriction hides it; else null
  * @param concurrentWithBan whether the sender is banned, and the ban does not have the event in its causal past
  */
 public record ShownEvent(

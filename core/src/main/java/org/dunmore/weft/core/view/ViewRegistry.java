@@ -22,6 +22,7 @@ public final class ViewRegistry {
         rooms.addTypeListener(EventTypes.ERASURE, (room, _) -> getView(room).handleErasureEvent());
         rooms.addTypeListener(
                 EventTypes.REDACTION, (room, event) -> getView(room).addRedaction(event));
+        rooms.addRestrictionListener(room -> getView(room).handleRestrictionsChanged());
         rooms.addErasureListener((room, position, _) -> getView(room).handleErased(position));
         rooms.addTypeListener(EventTypes.HISTORY_VISIBILITY, (room, event) -> {
             if (new VisibilitySettings(store, room)

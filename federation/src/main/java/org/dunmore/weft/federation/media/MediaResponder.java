@@ -88,6 +88,7 @@ final class MediaResponder implements Connection.StreamWorker {
         MediaMessage.Reference reference = request.reference();
         Room room = context.node().rooms().findRoom(reference.roomId());
         if (room == null
+                || room.isWithheldFrom(connection.getPeer().getName())
                 || !room.getServers()
                         .getJoinedServers()
                         .contains(connection.getPeer().getName())) {

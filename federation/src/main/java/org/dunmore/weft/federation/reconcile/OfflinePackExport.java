@@ -48,6 +48,9 @@ public final class OfflinePackExport {
     public static @Nullable OfflinePackExport openExport(
             RoomReplica replica, String serverName, List<Head> peerHeads, int[] heldPositions) {
         Room room = replica.getRoom();
+        if (room.isWithheldFrom(serverName)) {
+ return null;
+ }
         ReadRights rights = new ReadRights(replica.getLocalRoom().context().store(), room);
         rights.refreshState();
         Set<String> admittingServers = rights.getAdmittingServers();

@@ -169,7 +169,8 @@ final class OutboundStream implements Connection.StreamWorker {
                 && !compacting
                 && local.getNow() >= startMillis
                 && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
-                && local.rights().isCurrentFor(connection.getPeer().getName());
+                && local.rights().isCurrentFor(connection.getPeer().getName())
+ && !room.isWithheldFrom(connection.getPeer().getName());
     }
 
     @Override

@@ -223,6 +223,11 @@ public final class RoomReplica {
         return inboundStreams.isGapReported(null);
     }
 
+    /** Resumes the streams that {@link Room#isWithheldFrom} has paused. */
+    public void wakeOutboundStreams() {
+        outboundStreams.wakeStreams();
+    }
+
     public void wakeNow() {
         timer.wakeNow();
     }

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** Tells the client API when the stored data is complete enough to answer from. */
 public interface RecoveryGate {
     /** Returns whether requests about {@code roomId}, or about the set of all rooms if it is null, may be answered. */
+    default boolean isServing(@Nullable RoomId roomId) {
+        return isReady(roomId);
+    }
+
+    /** Like {@link #isServing}, but false under pending restrictions: the server must not act by itself on an outdated state. */
     boolean isReady(@Nullable RoomId roomId);
 
     /** Returns whether this server knows of a data loss and has not yet found {@code roomId} to be complete. */

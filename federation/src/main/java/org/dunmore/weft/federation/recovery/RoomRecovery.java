@@ -174,6 +174,12 @@ public final class RoomRecovery implements RecoveryGate {
 
     @Override
     public boolean isReady(@Nullable RoomId roomId) {
+        Room room = roomId == null ? null : context.rooms().findRoom(roomId);
+        return isServing(roomId) && (room == null || room.getRestrictions().isEmpty());
+    }
+
+    @Override
+    public boolean isServing(@Nullable RoomId roomId) {
         if (isSalvaging(roomId)) {
             return false;
         }
@@ -208,6 +214,11 @@ public final class RoomRecovery implements RecoveryGate {
     /** Completes when an event authored in {@code roomId} will not needlessly fork this server's chain. */
     public CompletableFuture<Void> prepareSend(RoomId roomId) {
         return awaitCondition(() -> isReady(roomId), Scheduler.NEVER).thenRun(() -> {});
+    }
+
+    /** Like {@link #prepareSend}, but also completes under pending restrictions. */
+    public CompletableFuture<Void> prepareClientSend(RoomId roomId) {
+        return awaitCondition(() -> isServing(roomId), Scheduler.NEVER).thenRun(() -> {});
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.recovery;
 
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -77,6 +78,7 @@ public final class SalvageImporter {
         SalvageImporter importer = new SalvageImporter(context, replicator, recovery, storageAvailable, archive);
         if (!importer.unvisitedRoomIds.isEmpty()) {
             recovery.setSalvageImporter(importer);
+            importer.unvisitedRoomIds.forEach(roomId -> context.rooms().setRestrictions(roomId, PendingRestrictions.UNREAD));
             importer.alarm.wakeNow();
         }
     }
@@ -88,7 +90,7 @@ public final class SalvageImporter {
         }
         Progress progress = waitingRooms.get(roomId);
         return unvisitedRoomIds.contains(roomId)
-                || (progress != null && progress.pass.hasRemainingRestriction && getRoomLength(roomId) > 0);
+                || (progress != null && progress.pass.lackedRoom && getRoomLength(roomId) > 0);
     }
 
     /** Returns whether events have yet to enter the room, or any room if it is null. One without its create event has none. */
@@ -152,6 +154,7 @@ public final class SalvageImporter {
         currentPass = null;
         unvisitedRoomIds.remove(pass.roomId);
         waitingRooms.remove(pass.roomId);
+        applyRestrictions(pass);
         if (pass.remainingCount > 0) {
             long now = context.scheduler().getNow();
             waitingRooms.put(
@@ -160,6 +163,22 @@ public final class SalvageImporter {
                             pass,
                             passRoomLength,
                             now + Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * (now - passStartMillis))));
+        }
+    }
+
+    private void applyRestrictions(SalvagePass pass) {
+        PendingRestrictions restrictions = pass.restrictions.isEmpty() ? PendingRestrictions.NONE : pass.restrictions;
+        context.rooms().setRestrictions(pass.roomId, pass.lackedRoom ? PendingRestrictions.UNREAD : restrictions);
+        if (getRoomLength(pass.roomId) > 0) {
+            replicator.openReplica(pass.roomId).wakeOutboundStreams();
+        } else if (pass.lackedRoom) {
+            new DamageReport(
+                            context.scheduler().getWallMillis(),
+                            DamageReport.Outcome.DAMAGED,
+                            pass.roomId.toString(),
+                            "is not served until a member or a backup returns its create event. Read its " + pass.remainingCount
+                                    + " intact events with GET /_weft/admin/v1/rooms/" + pass.roomId + "/salvaged")
+                    .writeTo(context.store());
         }
     }
 

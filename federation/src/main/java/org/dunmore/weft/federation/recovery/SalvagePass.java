@@ -2,13 +2,13 @@ package org.dunmore.weft.federation.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -32,8 +32,11 @@ final class SalvagePass {
 
     int remainingCount;
 
-    /** Whether a remaining event may limit what somebody can read or do. */
-    boolean hasRemainingRestriction;
+    /** What the remaining events forbid. */
+    final PendingRestrictions restrictions;
+
+    /** Whether an event remained while the room lacked its create event, so that {@link #restrictions} is incomplete. */
+    boolean lackedRoom;
 
     private final NodeContext context;
     private final Replicator replicator;
@@ -48,6 +51,7 @@ final class SalvagePass {
         this.replicator = replicator;
         this.roomId = roomId;
         this.reissuer = reissuer;
+        restrictions = new PendingRestrictions(context.getServerName());
     }
 
     /** Returns whether work remains. */
@@ -89,18 +93,20 @@ final class SalvagePass {
             context.store().delete(chunkKey);
         } else {
             chunk.absentEvents()
-                    .forEach(salvaged -> recordRemaining(salvaged.event().body()));
+                    .forEach(salvaged -> recordRemaining(salvaged, room));
             if (chunk.absentEvents().size() < events.size()) {
                 SalvagedEvents.writeChunk(context.store(), chunkKey, chunk.absentEvents());
             }
         }
     }
 
-    private void recordRemaining(EventBody body) {
+    private void recordRemaining(SalvagedEvent salvaged, @Nullable Room room) {
+        EventBody body = salvaged.event().body();
         remainingCount++;
-        hasRemainingRestriction |= body.isState()
-                || body.type().equals(EventTypes.REDACTION)
-                || body.type().equals(EventTypes.ERASURE);
+        lackedRoom |= room == null;
+        if (salvaged.isAccepted()) {
+            restrictions.addEvent(body, room);
+        }
         Stream.of(body.sender(), Objects.requireNonNullElse(body.stateKey(), ""))
                 .filter(Identifiers::isUserId)
                 .forEach(userId -> namedServers.add(Identifiers.getServerName(userId)));

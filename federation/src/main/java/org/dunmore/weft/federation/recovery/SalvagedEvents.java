@@ -90,7 +90,7 @@ public final class SalvagedEvents {
     }
 
     /** Returns the key of the room's chunk after {@code previousKey}, or of its first. */
-    static byte @Nullable [] findNextKey(KeyValueStore store, RoomId roomId, byte @Nullable [] previousKey) {
+    public static byte @Nullable [] findNextKey(KeyValueStore store, RoomId roomId, byte @Nullable [] previousKey) {
         List<byte[]> keys = store.listKeys(
                 createKey(roomId, previousKey == null ? 0 : readIndex(previousKey) + 1),
                 createKey(roomId, Integer.MAX_VALUE),
@@ -98,7 +98,7 @@ public final class SalvagedEvents {
         return keys.isEmpty() ? null : keys.getFirst();
     }
 
-    static List<SalvagedEvent> readChunk(KeyValueStore store, byte[] key) {
+    public static List<SalvagedEvent> readChunk(KeyValueStore store, byte[] key) {
         return Compression.openBlock(new ByteReader(requireNonNull(store.get(key))), Integer.MAX_VALUE)
                 .readList(Integer.MAX_VALUE, "event count", SalvagedEvent::read);
     }

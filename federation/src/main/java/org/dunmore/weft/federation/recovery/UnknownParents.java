@@ -45,7 +45,7 @@ final class UnknownParents {
                 .filter(candidate -> SalvagedEvent.matchesId(candidate, codec))
                 .findFirst()
                 .map(match ->
-                        new SalvagedEvent(match, salvaged.signature(), salvaged.certificate(), salvaged.replacedId()))
+                        new SalvagedEvent(match, salvaged.signature(), salvaged.certificate(), salvaged.replacedId(), salvaged.isAccepted()))
                 .orElse(salvaged);
     }
 

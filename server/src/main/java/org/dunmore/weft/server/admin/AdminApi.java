@@ -34,6 +34,7 @@ public final class AdminApi {
                 new RoomEndpoints(context.server().rooms(), context.setup().rootCertificate());
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
+        api.addRoute("GET", "/rooms/{roomId}/salvaged", request -> SalvageExport.exportEvents(context.server().store(), request));
         api.addAsyncRoute(
                 "POST",
                 "/rooms/{roomId}/upgrade",

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import org.dunmore.weft.core.codec.Json;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -16,9 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.store.Table;
@@ -210,20 +211,108 @@ class DiskDamageTest extends FederationFixture {
         assertThat(listReports("lost")).isEmpty();
     }
 
-    @Test
-    void roomWhoseRedactionWaitsBehindAGapDoesNotAnswer() throws Exception {
-        String secretId = sendText("secret");
+    @ParameterizedTest
+    @ValueSource(strings = {"org.dunmore.weft.1", "org.dunmore.weft.2"})
+    void roomIsServedInASplitUnderTheRestrictionsThatWaitBehindAGap(String version) throws Exception {
+        roomId = alice.post("/createRoom", Map.of("preset", "public_chat", "room_version", version))
+                .path("room_id")
+                .asString();
+        String path = "/rooms/" + roomId;
+        JsonClient banned = federation.registerUser("north", "banned");
+        JsonClient muted = federation.registerUser("north", "muted");
+        JsonClient outsider = federation.registerUser("north", "outsider");
+        TrainingRun.joinRoom(banned, roomId, "north");
+        TrainingRun.joinRoom(muted, roomId, "north");
+        String secretId = banned.sendRequest("PUT", path + "/send/m.room.message/0", Map.of("msgtype", "m.text", "body", "text-secret")).path("event_id").asString();
         startSplit();
-        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + secretId + "/1", Map.of());
+        // A moderator's redaction erases nothing during its quarantine.
+        alice.sendRequest("PUT", path + "/redact/" + secretId + "/1", Map.of());
+        alice.post(path + "/ban", Map.of("user_id", "@banned:north"));
+        alice.sendRequest("PUT", path + "/state/m.room.power_levels", Map.of("users", Map.of("@muted:north", -1)));
+        alice.sendRequest("PUT", path + "/state/m.room.join_rules", Map.of("join_rule", "invite"));
+
+        restartWithout(Table.SEGMENTS.createKey(1, SEGMENT_ROW_COUNT));
+        sendText("new");
+        federation.stopServer("north");
+        federation.startServer("north");
+
+        assertThat(listTexts(muted)).contains("text-new").doesNotContain("text-secret");
+        assertThat(muted.get(path + "/event/" + secretId).toString()).doesNotContain("text-secret");
+        assertThat(muted.post("/search", Map.of("search_categories", Map.of("room_events", Map.of("search_term", "secret"))))
+                        .toString())
+                .doesNotContain("text-secret");
+        assertThat(muted.get("/sync").toString()).contains("text-new");
+        assertThat(banned.get("/sync").toString()).doesNotContain("text-new");
+        assertThat(banned.get("/joined_rooms").toString()).doesNotContain(roomId);
+        alice.sendRequest("PUT", path + "/state/m.room.topic", Map.of("topic", "split"));
+        // During a recovery a denial waits for its timeout, so the requests run concurrently.
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<JsonNode> response : executor.<JsonNode>invokeAll(List.of(
+                    () -> banned.get(path + "/messages?dir=b"),
+                    () -> banned.sendRequest("PUT", path + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text-banned")),
+                    () -> muted.sendRequest("PUT", path + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text-muted")),
+                    () -> outsider.post(path + "/join", Map.of()),
+                    () -> alice.post(path + "/upgrade", Map.of("new_version", "org.dunmore.weft.2"))))) {
+                assertThatThrownBy(response::get).hasMessageContaining("retry later");
+            }
+        }
+
+        healSplit();
+        waitUntil(() -> listTexts(alice).size() == sentTexts.size());
+        assertThat(listTexts(alice)).containsExactlyInAnyOrderElementsOf(sentTexts);
+        waitUntil(() -> alice.get(path + "/state/m.room.member/@banned:north").toString().contains("\"ban\""));
+        awaitEqualRooms();
+        assertThat(listReports("lost")).isEmpty();
+    }
+
+    /** East is down, so the gap is not final. South lacks the lost events, and never learns of its ban before the heal. */
+    @Test
+    void serverWhoseBanWaitsBehindAGapGetsNoNewMessage() throws Exception {
+        federation.addServer("east");
+        TrainingRun.joinRoom(federation.registerUser("east", "carol"), roomId, "north");
+        JsonClient bob = addSouth();
+        federation.stopServer("east");
+        federation.stopServer("south");
+        sendTexts("unshared", 2 * SEGMENT_ROW_COUNT);
+        alice.post("/rooms/" + roomId + "/ban", Map.of("user_id", "@bob:south"));
 
         restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT));
-        TrainingRun.sendMessages(alice, TrainingRun.createRoom(alice, "other"), 1);
-        alice.get("/joined_rooms");
-        CompletableFuture<List<String>> texts = CompletableFuture.supplyAsync(() -> listTexts(alice));
+        sendText("new");
+        federation.stopServer("north");
+        federation.startServer("south");
+        federation.startServer("north");
+        String otherRoomId = TrainingRun.createRoom(alice, "other");
+        TrainingRun.joinRoom(bob, otherRoomId, "north");
+        sendText("newer");
+        alice.sendRequest("PUT", "/rooms/" + otherRoomId + "/state/m.room.topic", Map.of("topic", "delivered"));
+        waitUntil(() -> bob.get("/rooms/" + otherRoomId + "/state/m.room.topic").toString().contains("delivered"));
 
-        assertThatThrownBy(() -> texts.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-        healSplit();
-        assertThat(texts.get()).isEqualTo(sentTexts.subList(1, sentTexts.size()));
+        assertThat(listTexts(bob)).doesNotContain("text-new", "text-newer");
+    }
+
+    @Test
+    void operatorReadsTheEventsOfARoomWhoseCreateEventIsLost() throws Exception {
+        sendTexts("destroyed", SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        String eventId = sendText("intact");
+        runOn("north", "erase");
+        runOn("north", "backup", directory.resolve("backup"));
+
+        restartWithout(Table.SEGMENTS.createKey(0, 0), Table.ROOM_CHUNKS.createKey());
+
+        String path = "/rooms/" + roomId + "/salvaged";
+        waitUntil(() -> listReports("damaged").stream().anyMatch(report -> report.contains(path)));
+        JsonNode line;
+        try (InputStream body = federation.createAdminClient("north").openStream(path)) {
+            line = Json.MAPPER.readTree(new String(body.readAllBytes(), UTF_8).lines().toList().getLast());
+        }
+        assertThat(line.path("event_id").asString()).isEqualTo(eventId);
+        assertThat(line.path("sender").asString()).isEqualTo("@alice:north");
+        assertThat(line.at("/content/body").asString()).isEqualTo("text-intact");
+
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("backup"));
+        federation.startServer("north");
+        assertThat(listTexts(alice)).isEqualTo(sentTexts);
     }
 
     @Test

@@ -107,7 +107,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     }
 
     private boolean isReady(@Nullable RoomId roomId) {
-        return recovery.isReady(roomId) && (serverLog.areRoomsReady() || hasOtherServer(roomId));
+        return recovery.isServing(roomId) && (serverLog.areRoomsReady() || hasOtherServer(roomId));
     }
 
     private boolean mayLackEvents(@Nullable RoomId roomId) {

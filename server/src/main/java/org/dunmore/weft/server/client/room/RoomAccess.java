@@ -103,7 +103,7 @@ public final class RoomAccess {
 
     /** Completes with the room when this server may author events in it. */
     public CompletableFuture<Room> prepareRoom(RoomId roomId) {
-        return context.gateway().prepareSend(roomId).thenApply(_ -> getRoom(roomId));
+        return context.gateway().prepareClientSend(roomId).thenApply(_ -> getRoom(roomId));
     }
 
     /** Like {@link #prepareRoom}, for events without a state key. */
@@ -126,6 +126,7 @@ public final class RoomAccess {
     }
 
     StoredEvent appendEvent(Room room, EventBody body) {
+        room.getRestrictions().requirePermitted(room, body);
         return accounts.authorMarkedEvent(room, body);
     }
 
@@ -151,14 +152,14 @@ public final class RoomAccess {
     }
 
     static boolean isWorldReadable(Room room) {
-        return getStateContent(room, EventTypes.HISTORY_VISIBILITY, "")
+        return !room.getRestrictions().requiresMembership() && getStateContent(room, EventTypes.HISTORY_VISIBILITY, "")
                 .path("history_visibility")
                 .stringValue("")
                 .equals("world_readable");
     }
 
     static boolean isJoined(Room room, String userId) {
-        return room.getCurrentState().getMembership(userId) == Membership.JOIN;
+        return room.getCurrentState().getMembership(userId) == Membership.JOIN && !room.getRestrictions().removesUser(userId);
     }
 
     private Room getRoom(RoomId roomId) {

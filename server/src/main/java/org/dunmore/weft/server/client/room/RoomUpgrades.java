@@ -194,6 +194,9 @@ public final class RoomUpgrades {
             ObjectNode report,
             Runnable admissionCheck) {
         return services.rooms().prepareRoom(room.getId()).thenCompose(_ -> {
+            if (!room.getRestrictions().isEmpty()) {
+                throw MatrixException.createForbiddenError("the room cannot be upgraded until this server has recovered its lost events");
+            }
             requireUpgradeRight(services.rooms().getJoinedRoom(room.getId(), userId), userId);
             RoomId existingId = links.findSuccessorId(room);
             if (existingId != null) {
