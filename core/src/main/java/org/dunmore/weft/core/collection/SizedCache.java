@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class SizedCache<V> {
     private static final int ADMISSION_INTERVAL = 32;
 
-    private final Long2ObjectLinkedOpenHashMap<V> values = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<V> values = new Long2ObjectLinkedOpenHashMap<>(0);
     private final ToIntFunction<V> sizeFunction;
     private final long maxBytes;
     private long totalBytes;

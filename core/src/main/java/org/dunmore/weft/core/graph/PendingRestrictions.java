@@ -34,7 +34,8 @@ public final class PendingRestrictions {
     /** For a room whose waiting events have not been read since the start. It withholds the room from every server. */
     public static final PendingRestrictions UNREAD = new PendingRestrictions("");
 
-    private static final String CAUSE = " by an event that this server cannot import until it has recovered lost events";
+    private static final String CAUSE =
+            " by an event that this server cannot import until it has recovered lost events";
 
     private final String localServerName;
     private final Set<EventId> redactedIds = new HashSet<>();
@@ -58,7 +59,8 @@ public final class PendingRestrictions {
 
     /** Adds the next accepted event, in the order of the damaged log. {@code room} is null without its create event. */
     public void addEvent(EventBody body, @Nullable Room room) {
-        // Only a local event is known to follow every earlier event of the log, and so to prove that a removal has ended.
+        // Only a local event is known to follow every earlier event of the log, and so to prove that a removal has
+        // ended.
         if (Identifiers.isUserOfServer(body.sender(), localServerName)) {
             removedUserIds.remove(body.sender());
         }
@@ -152,7 +154,8 @@ public final class PendingRestrictions {
                 case EventTypes.JOIN_RULES ->
                     requiresInvite |= !content.path("join_rule").stringValue("").equals("public");
                 case EventTypes.HISTORY_VISIBILITY ->
-                    requiresMembership |= !content.path("history_visibility").stringValue("").equals("world_readable");
+                    requiresMembership |=
+                            !content.path("history_visibility").stringValue("").equals("world_readable");
                 case EventTypes.POWER_LEVELS -> {
                     changesLevels = true;
                     if (room.getStateGraph().getRoomVersion() != RoomVersion.WEFT_2) {
@@ -174,7 +177,10 @@ public final class PendingRestrictions {
                     || (membership == Membership.INVITE
                             ? level >= levels.getInviteLevel()
                             : (level > levels.getUserLevel(target)
-                                    && level >= (membership == Membership.BAN ? levels.getBanLevel() : levels.getKickLevel())));
+                                    && level
+                                            >= (membership == Membership.BAN
+                                                    ? levels.getBanLevel()
+                                                    : levels.getKickLevel())));
         }
         return switch (body.type()) {
             // Its sender has not seen the waiting levels, and could undo them.

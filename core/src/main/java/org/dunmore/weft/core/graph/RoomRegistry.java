@@ -211,7 +211,9 @@ public final class RoomRegistry {
     }
 
     PendingRestrictions getRestrictions(RoomId roomId) {
-        return restrictionsByRoom.isEmpty() ? PendingRestrictions.NONE : restrictionsByRoom.getOrDefault(roomId, PendingRestrictions.NONE);
+        return restrictionsByRoom.isEmpty()
+                ? PendingRestrictions.NONE
+                : restrictionsByRoom.getOrDefault(roomId, PendingRestrictions.NONE);
     }
 
     public ErasureCodes getErasureCodes() {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param replacedId the latest earlier event of that log with the same type and state key, or {@link EventId#ZERO}
  * @param isAccepted the event's verdict in that log
  */
-public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] certificate, EventId replacedId, boolean isAccepted) {
+public record SalvagedEvent(
+        Event event, byte @Nullable [] signature, byte[] certificate, EventId replacedId, boolean isAccepted) {
     public static SalvagedEvent read(ByteReader in) {
         Event event = new Event(
                 EventId.read(in),
@@ -42,7 +43,11 @@ public record SalvagedEvent(Event event, byte @Nullable [] signature, byte[] cer
                         in.readBoolean() ? Erasure.read(in) : null));
         byte[] signature = in.readBytes(in.readVarint());
         return new SalvagedEvent(
-                event, signature.length == 0 ? null : signature, in.readBytes(in.readVarint()), EventId.read(in), in.readBoolean());
+                event,
+                signature.length == 0 ? null : signature,
+                in.readBytes(in.readVarint()),
+                EventId.read(in),
+                in.readBoolean());
     }
 
     /** Returns whether the fields of {@code event} hash to the ID that it states. */

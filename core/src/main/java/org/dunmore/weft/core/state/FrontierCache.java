@@ -30,8 +30,10 @@ final class FrontierCache<V> {
     /** A rebuild keeps checkpoints this many steps before its target, and at powers of this distance. */
     private static final int CHECKPOINT_DISTANCE = 8;
 
-    private final Int2ObjectLinkedOpenHashMap<V> entries = new Int2ObjectLinkedOpenHashMap<>(0);
-    private final Int2ObjectLinkedOpenHashMap<V> checkpoints = new Int2ObjectLinkedOpenHashMap<>(0);
+    // Each map is null before its first value. A room has ten, of which most stay empty.
+    private @Nullable Int2ObjectLinkedOpenHashMap<V> entries;
+    private @Nullable Int2ObjectLinkedOpenHashMap<V> checkpoints;
+
     private final AuthGraph graph;
     private final FrontierTable table;
     private final int maxCapacity;
@@ -48,12 +50,12 @@ final class FrontierCache<V> {
 
     @Nullable
     V get(int frontier) {
-        V value = frontier == StateGraph.EMPTY_FRONTIER ? emptyValue : entries.getAndMoveToLast(frontier);
-        return value != null ? value : checkpoints.getAndMoveToLast(frontier);
+        V value = frontier == StateGraph.EMPTY_FRONTIER ? emptyValue : findValue(entries, frontier);
+        return value != null ? value : findValue(checkpoints, frontier);
     }
 
     void put(int frontier, V value) {
-        putAndEvict(entries, frontier, value, maxCapacity);
+        entries = putAndEvict(entries, frontier, value, maxCapacity);
     }
 
     /**
@@ -81,7 +83,7 @@ final class FrontierCache<V> {
         int end = path.size();
         for (; distance > 1; distance /= CHECKPOINT_DISTANCE) {
             value = advance.apply(value, path.subList(distance, end));
-            putAndEvict(checkpoints, path.getInt(distance), value, MAX_CHECKPOINTS);
+            checkpoints = putAndEvict(checkpoints, path.getInt(distance), value, MAX_CHECKPOINTS);
             end = distance;
         }
         value = advance.apply(value, path.subList(0, end));
@@ -90,11 +92,22 @@ final class FrontierCache<V> {
     }
 
     void removeIf(IntPredicate isRemovedFrontier) {
-        entries.keySet().removeIf(isRemovedFrontier);
-        checkpoints.keySet().removeIf(isRemovedFrontier);
+        if (entries != null) {
+            entries.keySet().removeIf(isRemovedFrontier);
+        }
+        if (checkpoints != null) {
+            checkpoints.keySet().removeIf(isRemovedFrontier);
+        }
     }
 
-    private void putAndEvict(Int2ObjectLinkedOpenHashMap<V> map, int frontier, V value, int capacity) {
+    private @Nullable V findValue(@Nullable Int2ObjectLinkedOpenHashMap<V> map, int frontier) {
+        return map == null ? null : map.getAndMoveToLast(frontier);
+    }
+
+    /** Returns {@code existingMap}, or a new map if that is null. */
+    private Int2ObjectLinkedOpenHashMap<V> putAndEvict(
+            @Nullable Int2ObjectLinkedOpenHashMap<V> existingMap, int frontier, V value, int capacity) {
+        Int2ObjectLinkedOpenHashMap<V> map = existingMap != null ? existingMap : new Int2ObjectLinkedOpenHashMap<>(0);
         map.putAndMoveToLast(frontier, value);
         int maxCount = Math.min(capacity, MIN_CAPACITY + graph.size() / STATE_EVENTS_PER_ENTRY);
         while (map.size() > maxCount
@@ -102,5 +115,6 @@ final class FrontierCache<V> {
                         && (long) map.size() * maxValueBytes.getAsInt() > MAX_UNSHARED_BYTES)) {
             map.removeFirst();
         }
+        return map;
     }
 }

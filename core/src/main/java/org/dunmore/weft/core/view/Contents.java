@@ -36,7 +36,10 @@ public final class Contents {
     /** For callers without a {@link RoomView}. Returns the body, redacted if a valid redaction names it, also a suppressed one. */
     public static EventBody redactIfTargeted(KeyValueStore store, Room room, int position) {
         StoredEvent event = room.getEvent(position);
-        return Redactions.hasValidRedaction(store, room, event) || room.getRestrictions().hidesEvent(event) ? redactBody(event.getBody()) : event.getBody();
+        return Redactions.hasValidRedaction(store, room, event)
+                        || room.getRestrictions().hidesEvent(event)
+                ? redactBody(event.getBody())
+                : event.getBody();
     }
 
     public static EventBody redactBody(EventBody body) {

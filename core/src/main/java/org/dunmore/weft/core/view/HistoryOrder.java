@@ -35,17 +35,19 @@ public final class HistoryOrder {
     private final PageTable<int[]> locations;
     private final List<BlockSummary> summariesById = new ArrayList<>();
     private final List<BlockSummary> summariesByRank = new ArrayList<>();
-    private final IntSet dirtySummaryIds = new IntLinkedOpenHashSet();
+    private final IntSet dirtySummaryIds;
     private int indexedLength;
 
-    /** The pages of all rooms' orders. The caches hold 2 MiB of blocks and 0.5 MiB of locations. */
-    record Tables(KeyValueStore store, PageTable<OrderBlock> blocks, PageTable<int[]> locations) {
+    /** The pages of all rooms' orders. The caches hold 2 MiB of blocks and 0.5 MiB of locations. Only one room at a time has dirty entries. */
+    record Tables(
+            KeyValueStore store, PageTable<OrderBlock> blocks, PageTable<int[]> locations, IntSet dirtySummaryIds) {
         Tables(KeyValueStore store) {
             this(
                     store,
                     new PageTable<>(store, Table.ORDER_BLOCKS, 256, OrderBlock::decode, OrderBlock::encode),
                     new PageTable<>(
-                            store, Table.ORDER_LOCATIONS, 256, Tables::decodeLocations, Tables::encodeLocations));
+                            store, Table.ORDER_LOCATIONS, 256, Tables::decodeLocations, Tables::encodeLocations),
+                    new IntLinkedOpenHashSet());
         }
 
         private static int[] decodeLocations(byte[] bytes) {
@@ -65,6 +67,7 @@ public final class HistoryOrder {
         this.store = tables.store;
         this.blocks = tables.blocks;
         this.locations = tables.locations;
+        this.dirtySummaryIds = tables.dirtySummaryIds;
         this.room = room;
         relations = new RelationIndex(store, room);
         store.scanPrefix(

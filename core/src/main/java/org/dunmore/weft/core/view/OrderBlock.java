@@ -1,6 +1,9 @@
 package org.dunmore.weft.core.view;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.dunmore.weft.core.graph.Room;
 
 /** The keys of consecutive events of the history order. */
@@ -8,14 +11,16 @@ final class OrderBlock {
     static final int CAPACITY = 512;
     static final int ENTRY_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
-    final int[] positions = new int[CAPACITY];
-    private final int[] idPrefixes = new int[CAPACITY];
-    private final long[] timestamps = new long[CAPACITY];
+    // The arrays grow on demand, because most rooms fill a small part of one block.
+    int[] positions = IntArrays.EMPTY_ARRAY;
+    private int[] idPrefixes = IntArrays.EMPTY_ARRAY;
+    private long[] timestamps = LongArrays.EMPTY_ARRAY;
     int size;
 
     static OrderBlock decode(byte[] bytes) {
         OrderBlock block = new OrderBlock();
         block.size = bytes.length / ENTRY_BYTES;
+        block.ensureCapacity(block.size);
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         buffer.asIntBuffer().get(block.positions, 0, block.size).get(block.idPrefixes, 0, block.size);
         buffer.position(bytes.length / 2).asLongBuffer().get(block.timestamps, 0, block.size);
@@ -71,7 +76,17 @@ final class OrderBlock {
         return successor;
     }
 
+    private void ensureCapacity(int minCapacity) {
+        if (positions.length < minCapacity) {
+            int capacity = Math.min(CAPACITY, 2 * minCapacity);
+            positions = Arrays.copyOf(positions, capacity);
+            idPrefixes = Arrays.copyOf(idPrefixes, capacity);
+            timestamps = Arrays.copyOf(timestamps, capacity);
+        }
+    }
+
     private void copyEntries(int startIndex, OrderBlock target, int targetIndex) {
+        target.ensureCapacity(targetIndex + size - startIndex);
         System.arraycopy(positions, startIndex, target.positions, targetIndex, size - startIndex);
         System.arraycopy(idPrefixes, startIndex, target.idPrefixes, targetIndex, size - startIndex);
         System.arraycopy(timestamps, startIndex, target.timestamps, targetIndex, size - startIndex);

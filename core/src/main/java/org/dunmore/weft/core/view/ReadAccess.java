@@ -46,7 +46,9 @@ public final class ReadAccess {
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
-        memberEvent = room.getRestrictions().removesUser(userId) ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        memberEvent = room.getRestrictions().removesUser(userId)
+                ? null
+                : room.getCurrentState().get(EventTypes.MEMBER, userId);
         departure = Memberships.findDeparture(memberEvent);
     }
 
@@ -208,6 +210,9 @@ public final class ReadAccess {
             cachedSetting = settings.getSetting(setting.getPosition());
             cachedSettingPosition = setting.getPosition();
         }
-        return cachedSetting == HistoryVisibility.WORLD_READABLE && room.getRestrictions().requiresMembership() ? HistoryVisibility.SHARED : cachedSetting;
+        return cachedSetting == HistoryVisibility.WORLD_READABLE
+                        && room.getRestrictions().requiresMembership()
+                ? HistoryVisibility.SHARED
+                : cachedSetting;
     }
 }

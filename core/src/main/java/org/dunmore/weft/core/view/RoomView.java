@@ -179,7 +179,9 @@ public final class RoomView {
     /** Returns true only if no redaction or seal affects the event {@code id} of {@code sender}. Reads no row. */
     public boolean isUnmoderated(EventId id, String sender) {
         updateState();
-        return !redactions.isTargeted(id) && !seals.namesSender(sender) && !room.getRestrictions().hidesEvent(id, sender);
+        return !redactions.isTargeted(id)
+                && !seals.namesSender(sender)
+                && !room.getRestrictions().hidesEvent(id, sender);
     }
 
     /** Returns whether any redaction names {@code event}, in effect or not. */
@@ -261,7 +263,10 @@ public final class RoomView {
         dependencies.hasRedaction |= isTargeted;
         StoredEvent redaction =
                 isTargeted ? redactions.findRedaction(event, retractions::addSuppressedRedaction) : null;
-        return redaction == null && (body.erasure() != null || room.getRestrictions().hidesEvent(event)) ? event : redaction;
+        return redaction == null
+                        && (body.erasure() != null || room.getRestrictions().hidesEvent(event))
+                ? event
+                : redaction;
     }
 
     private int findBanPosition(String userId) {

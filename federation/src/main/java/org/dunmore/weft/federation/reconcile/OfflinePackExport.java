@@ -49,8 +49,8 @@ public final class OfflinePackExport {
             RoomReplica replica, String serverName, List<Head> peerHeads, int[] heldPositions) {
         Room room = replica.getRoom();
         if (room.isWithheldFrom(serverName)) {
- return null;
- }
+            return null;
+        }
         ReadRights rights = new ReadRights(replica.getLocalRoom().context().store(), room);
         rights.refreshState();
         Set<String> admittingServers = rights.getAdmittingServers();

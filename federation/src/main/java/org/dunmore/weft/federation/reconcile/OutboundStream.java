@@ -170,7 +170,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 && local.getNow() >= startMillis
                 && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
                 && local.rights().isCurrentFor(connection.getPeer().getName())
- && !room.isWithheldFrom(connection.getPeer().getName());
+                && !room.isWithheldFrom(connection.getPeer().getName());
     }
 
     @Override

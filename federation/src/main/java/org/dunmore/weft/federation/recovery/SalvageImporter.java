@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.recovery;
 
-import org.dunmore.weft.core.graph.PendingRestrictions;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -78,7 +78,8 @@ public final class SalvageImporter {
         SalvageImporter importer = new SalvageImporter(context, replicator, recovery, storageAvailable, archive);
         if (!importer.unvisitedRoomIds.isEmpty()) {
             recovery.setSalvageImporter(importer);
-            importer.unvisitedRoomIds.forEach(roomId -> context.rooms().setRestrictions(roomId, PendingRestrictions.UNREAD));
+            importer.unvisitedRoomIds.forEach(
+                    roomId -> context.rooms().setRestrictions(roomId, PendingRestrictions.UNREAD));
             importer.alarm.wakeNow();
         }
     }
@@ -176,8 +177,9 @@ public final class SalvageImporter {
                             context.scheduler().getWallMillis(),
                             DamageReport.Outcome.DAMAGED,
                             pass.roomId.toString(),
-                            "is not served until a member or a backup returns its create event. Read its " + pass.remainingCount
-                                    + " intact events with GET /_weft/admin/v1/rooms/" + pass.roomId + "/salvaged")
+                            "is not served until a member or a backup returns its create event. Read its "
+                                    + pass.remainingCount + " intact events with GET /_weft/admin/v1/rooms/"
+                                    + pass.roomId + "/salvaged")
                     .writeTo(context.store());
         }
     }

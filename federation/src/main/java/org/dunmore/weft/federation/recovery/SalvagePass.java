@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import org.dunmore.weft.core.graph.PendingRestrictions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
@@ -92,8 +92,7 @@ final class SalvagePass {
             chunk.absentEvents().forEach(reissuer::reissueEvent);
             context.store().delete(chunkKey);
         } else {
-            chunk.absentEvents()
-                    .forEach(salvaged -> recordRemaining(salvaged, room));
+            chunk.absentEvents().forEach(salvaged -> recordRemaining(salvaged, room));
             if (chunk.absentEvents().size() < events.size()) {
                 SalvagedEvents.writeChunk(context.store(), chunkKey, chunk.absentEvents());
             }

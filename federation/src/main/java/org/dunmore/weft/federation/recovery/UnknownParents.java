@@ -44,8 +44,12 @@ final class UnknownParents {
                                 room.getEvent(position).getId())))
                 .filter(candidate -> SalvagedEvent.matchesId(candidate, codec))
                 .findFirst()
-                .map(match ->
-                        new SalvagedEvent(match, salvaged.signature(), salvaged.certificate(), salvaged.replacedId(), salvaged.isAccepted()))
+                .map(match -> new SalvagedEvent(
+                        match,
+                        salvaged.signature(),
+                        salvaged.certificate(),
+                        salvaged.replacedId(),
+                        salvaged.isAccepted()))
                 .orElse(salvaged);
     }
 

@@ -29,7 +29,7 @@ class StateMemoryTest {
     private static final int TARGET_COUNT = 5000;
     private static final long MAX_BYTES_PER_TARGET = 20;
     private static final int ROOM_COUNT = 150;
-    private static final long MAX_BYTES_PER_ROOM = 38_000;
+    private static final long MAX_BYTES_PER_ROOM = 30_000;
 
     /** Holds for a second round of events, once the first has filled the caches. */
     private static final long MAX_GROWTH_BYTES = 2 << 20;

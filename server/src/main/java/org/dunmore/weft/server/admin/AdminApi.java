@@ -34,7 +34,10 @@ public final class AdminApi {
                 new RoomEndpoints(context.server().rooms(), context.setup().rootCertificate());
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);
         api.addRoute("GET", "/rooms/{roomId}/export", rooms::exportRoom);
-        api.addRoute("GET", "/rooms/{roomId}/salvaged", request -> SalvageExport.exportEvents(context.server().store(), request));
+        api.addRoute(
+                "GET",
+                "/rooms/{roomId}/salvaged",
+                request -> SalvageExport.exportEvents(context.server().store(), request));
         api.addAsyncRoute(
                 "POST",
                 "/rooms/{roomId}/upgrade",

@@ -6,10 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
-import org.dunmore.weft.core.codec.Json;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -20,8 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
@@ -223,7 +223,10 @@ class DiskDamageTest extends FederationFixture {
         JsonClient outsider = federation.registerUser("north", "outsider");
         TrainingRun.joinRoom(banned, roomId, "north");
         TrainingRun.joinRoom(muted, roomId, "north");
-        String secretId = banned.sendRequest("PUT", path + "/send/m.room.message/0", Map.of("msgtype", "m.text", "body", "text-secret")).path("event_id").asString();
+        String secretId = banned.sendRequest(
+                        "PUT", path + "/send/m.room.message/0", Map.of("msgtype", "m.text", "body", "text-secret"))
+                .path("event_id")
+                .asString();
         startSplit();
         // A moderator's redaction erases nothing during its quarantine.
         alice.sendRequest("PUT", path + "/redact/" + secretId + "/1", Map.of());
@@ -238,7 +241,9 @@ class DiskDamageTest extends FederationFixture {
 
         assertThat(listTexts(muted)).contains("text-new").doesNotContain("text-secret");
         assertThat(muted.get(path + "/event/" + secretId).toString()).doesNotContain("text-secret");
-        assertThat(muted.post("/search", Map.of("search_categories", Map.of("room_events", Map.of("search_term", "secret"))))
+        assertThat(muted.post(
+                                "/search",
+                                Map.of("search_categories", Map.of("room_events", Map.of("search_term", "secret"))))
                         .toString())
                 .doesNotContain("text-secret");
         assertThat(muted.get("/sync").toString()).contains("text-new");
@@ -249,8 +254,10 @@ class DiskDamageTest extends FederationFixture {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Future<JsonNode> response : executor.<JsonNode>invokeAll(List.of(
                     () -> banned.get(path + "/messages?dir=b"),
-                    () -> banned.sendRequest("PUT", path + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text-banned")),
-                    () -> muted.sendRequest("PUT", path + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text-muted")),
+                    () -> banned.sendRequest(
+                            "PUT", path + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text-banned")),
+                    () -> muted.sendRequest(
+                            "PUT", path + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "text-muted")),
                     () -> outsider.post(path + "/join", Map.of()),
                     () -> alice.post(path + "/upgrade", Map.of("new_version", "org.dunmore.weft.2"))))) {
                 assertThatThrownBy(response::get).hasMessageContaining("retry later");
@@ -260,7 +267,9 @@ class DiskDamageTest extends FederationFixture {
         healSplit();
         waitUntil(() -> listTexts(alice).size() == sentTexts.size());
         assertThat(listTexts(alice)).containsExactlyInAnyOrderElementsOf(sentTexts);
-        waitUntil(() -> alice.get(path + "/state/m.room.member/@banned:north").toString().contains("\"ban\""));
+        waitUntil(() -> alice.get(path + "/state/m.room.member/@banned:north")
+                .toString()
+                .contains("\"ban\""));
         awaitEqualRooms();
         assertThat(listReports("lost")).isEmpty();
     }
@@ -285,14 +294,18 @@ class DiskDamageTest extends FederationFixture {
         TrainingRun.joinRoom(bob, otherRoomId, "north");
         sendText("newer");
         alice.sendRequest("PUT", "/rooms/" + otherRoomId + "/state/m.room.topic", Map.of("topic", "delivered"));
-        waitUntil(() -> bob.get("/rooms/" + otherRoomId + "/state/m.room.topic").toString().contains("delivered"));
+        waitUntil(() -> bob.get("/rooms/" + otherRoomId + "/state/m.room.topic")
+                .toString()
+                .contains("delivered"));
 
         assertThat(listTexts(bob)).doesNotContain("text-new", "text-newer");
     }
 
     @Test
     void operatorReadsTheEventsOfARoomWhoseCreateEventIsLost() throws Exception {
-        sendTexts("destroyed", SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        sendTexts(
+                "destroyed",
+                SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
         String eventId = sendText("intact");
         runOn("north", "erase");
         runOn("north", "backup", directory.resolve("backup"));
@@ -303,7 +316,8 @@ class DiskDamageTest extends FederationFixture {
         waitUntil(() -> listReports("damaged").stream().anyMatch(report -> report.contains(path)));
         JsonNode line;
         try (InputStream body = federation.createAdminClient("north").openStream(path)) {
-            line = Json.MAPPER.readTree(new String(body.readAllBytes(), UTF_8).lines().toList().getLast());
+            line = Json.MAPPER.readTree(
+                    new String(body.readAllBytes(), UTF_8).lines().toList().getLast());
         }
         assertThat(line.path("event_id").asString()).isEqualTo(eventId);
         assertThat(line.path("sender").asString()).isEqualTo("@alice:north");

@@ -152,14 +152,16 @@ public final class RoomAccess {
     }
 
     static boolean isWorldReadable(Room room) {
-        return !room.getRestrictions().requiresMembership() && getStateContent(room, EventTypes.HISTORY_VISIBILITY, "")
-                .path("history_visibility")
-                .stringValue("")
-                .equals("world_readable");
+        return !room.getRestrictions().requiresMembership()
+                && getStateContent(room, EventTypes.HISTORY_VISIBILITY, "")
+                        .path("history_visibility")
+                        .stringValue("")
+                        .equals("world_readable");
     }
 
     static boolean isJoined(Room room, String userId) {
-        return room.getCurrentState().getMembership(userId) == Membership.JOIN && !room.getRestrictions().removesUser(userId);
+        return room.getCurrentState().getMembership(userId) == Membership.JOIN
+                && !room.getRestrictions().removesUser(userId);
     }
 
     private Room getRoom(RoomId roomId) {

@@ -195,7 +195,8 @@ public final class RoomUpgrades {
             Runnable admissionCheck) {
         return services.rooms().prepareRoom(room.getId()).thenCompose(_ -> {
             if (!room.getRestrictions().isEmpty()) {
-                throw MatrixException.createForbiddenError("the room cannot be upgraded until this server has recovered its lost events");
+                throw MatrixException.createForbiddenError(
+                        "the room cannot be upgraded until this server has recovered its lost events");
             }
             requireUpgradeRight(services.rooms().getJoinedRoom(room.getId(), userId), userId);
             RoomId existingId = links.findSuccessorId(room);

@@ -355,7 +355,9 @@ final class SyncBatch {
     private void readInvites() {
         registry.updateMemberships(user);
         for (Room room : user.invitedRooms) {
-            if (reportsInvitesOf(room.getId()) && !room.getRestrictions().removesUser(viewer.userId()) && !services.userData().isInviteDeclined(viewer.userId(), room)) {
+            if (reportsInvitesOf(room.getId())
+                    && !room.getRestrictions().removesUser(viewer.userId())
+                    && !services.userData().isInviteDeclined(viewer.userId(), room)) {
                 response.invites.addLocalInvite(services.openReader(viewer, room));
             }
         }
