@@ -1,10 +1,13 @@
-# `/status` lists a server behind a chain as unreachable (open)
+# `/status` listed a server behind a chain as unreachable
 
-**Found by** the tester of the path search. In a chain of four servers, `/status` listed a server as unreachable in some rooms, although it received each message.
+**Problem.** In a chain of four servers, `/status` listed a server as unreachable in some rooms, although it received each message. Presence reports crossed only eager links. A lazy link can carry a chain's events, but carried no report.
 
-**Cause, by reading.** Presence reports cross only eager links. A lazy link can carry a chain's events, but no report.
+| Option | Result |
+|---|---|
+| `PresenceMap` takes the reports of all connected members | The test run ended at its limit of 100 s without a result. By reading, lazy links form cycles, in which reports keep a lost server present. The reports also steer bridges, which a chain needs |
+| A holder query for each status | Not built: every poll in a split would flood the side |
+| **A distance vector that only the status reads** | Chosen. A bounded distance ends a cycle. Entries are a name hash plus the distance, so earlier releases discard them as unknown members, and no new message or feature is needed |
 
-**Tried.** `PresenceMap` took the reports of all connected members. The test run ended at its limit of 100 s on a busy host, without a result. By reading, that is not enough,
-because `LinkAdvertiser` sends an empty report on a lazy link. Lazy links also form cycles, in which reports would keep a lost server present. The reports also steer bridges and heal checks, so a change needs new measurements of heals.
+An entry equals another member's hash with a probability of about 16 in 2³² for each pair. Reports are only hints.
 
-**Test.** `HolderCountTest.statusInAChainListsNoUnreachableServer`, expected to fail.
+**Tests.** `HolderCountTest.statusInAChainListsNoUnreachableServer` and `statusInARingListsExactlyTheLostServer`, on every server in 16 rooms.

@@ -106,7 +106,7 @@ final class PresenceMap {
         return present;
     }
 
-    private static int getHash(Peer peer) {
+    static int getHash(Peer peer) {
         return (int) (peer.getNameHash() >>> 32);
     }
 }

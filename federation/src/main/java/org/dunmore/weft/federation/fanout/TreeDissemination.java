@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -31,6 +30,7 @@ public final class TreeDissemination implements Dissemination {
     private final boolean metered;
     private final ParentSelector selector;
     private final PresenceMap presence;
+    private final IndirectPresence indirectPresence;
     private final BridgeFinder bridgeFinder;
     private final Demotions demotions;
     private final RoomTopology topology;
@@ -51,6 +51,7 @@ public final class TreeDissemination implements Dissemination {
         topology = new RoomTopology(replica, peers.getDirectory(), self, demotions);
         selector = new ParentSelector(self.getName(), peers, replica, topology, demotions);
         presence = new PresenceMap(context.scheduler(), replica, self);
+        indirectPresence = new IndirectPresence(context.scheduler(), replica, presence);
         bridgeFinder = new BridgeFinder(context.scheduler(), planner, replica, presence);
         healCheck = new HealCheck(replica, planner, topology, demotions, selector, metered);
         contacts = new SiteContacts(planner);
@@ -74,6 +75,7 @@ public final class TreeDissemination implements Dissemination {
         nextMillis = Math.min(nextMillis, bridgeFinder.updateBridge(now));
         setLinkModes(now);
         nextMillis = Math.min(nextMillis, presence.updateReports(now));
+        nextMillis = Math.min(nextMillis, indirectPresence.updateReports(now));
         Peer formerTarget = healCheck.getTarget();
         nextMillis = Math.min(nextMillis, healCheck.updateCheck(presence.getAbsences(), now));
         if (!Objects.equals(formerTarget, healCheck.getTarget())) {
@@ -182,13 +184,7 @@ public final class TreeDissemination implements Dissemination {
 
     @Override
     public Map<String, Long> getUnreachableMembers() {
-        Map<String, Long> unreachable = new TreeMap<>();
-        presence.getAbsences().forEach((member, absence) -> {
-            if (!member.isConnected()) {
-                unreachable.put(member.getName(), absence.sinceWallMillis());
-            }
-        });
-        return unreachable;
+        return indirectPresence.getUnreachableMembers();
     }
 
     private void setLinkModes(long now) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -50,6 +51,8 @@ final class LinkAdvertiser {
     private final RoomId roomId;
     private final Peer peer;
     private Set<Integer> ownPresence = Set.of();
+    private Set<Integer> indirectPresence = Set.of();
+    private Set<Integer> sentIndirectPresence = Set.of();
     private LinkMode sentMode = LinkMode.NONE;
     private Set<Integer> sentPresence = Set.of();
     private int sentExpectedLength;
@@ -98,6 +101,10 @@ final class LinkAdvertiser {
         ownPresence = memberHashes;
     }
 
+    void setIndirectPresence(Set<Integer> entries) {
+        indirectPresence = entries;
+    }
+
     /** Sends what must precede a subscription. */
     void sendRequests(Connection connection, LinkMode mode) {
         if (sentMode != mode) {
@@ -114,10 +121,12 @@ final class LinkAdvertiser {
         }
         // A removed peer that kept its last report would not look for a member that can show it the removal.
         Set<Integer> presence = link.isEager() && link.isMember() ? ownPresence : Set.of();
-        if (!presence.equals(sentPresence)) {
+        Set<Integer> indirectEntries = link.isMember() && local.isJoined() ? indirectPresence : Set.of();
+        if (!presence.equals(sentPresence) || !indirectEntries.equals(sentIndirectPresence)) {
+            sentIndirectPresence = indirectEntries;
             sentPresence = presence;
             connection.sendMessage(new Presence(
-                    roomId, presence.stream().limit(Presence.MAX_MEMBERS).toList()));
+                    roomId, Stream.concat(presence.stream(), indirectEntries.stream()).limit(Presence.MAX_MEMBERS).toList()));
         }
         return Math.min(reportBacklog(connection, now), announceTips(connection, now));
     }
@@ -298,6 +307,7 @@ final class LinkAdvertiser {
         linkedLength = acknowledgedLength;
         sentMode = LinkMode.NONE;
         sentPresence = Set.of();
+        sentIndirectPresence = Set.of();
         sentExpectedLength = 0;
         sentSlowLink = false;
         announcedGrowth = 0;

@@ -96,6 +96,11 @@ public final class RoomLink {
         advertiser.setPresence(memberHashes);
     }
 
+    /** Sets the entries for members outside the tree, which a link of any mode reports. */
+    public void setIndirectPresenceToSend(Set<Integer> entries) {
+        advertiser.setIndirectPresence(entries);
+    }
+
     void repeatAnnouncement() {
         advertiser.repeatAnnouncement();
         timer.wakeSoon();

@@ -11,7 +11,6 @@ import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.ServerProcess;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 only asks every member for an eager link, so that a query reaches it on several paths. */
 class HolderCountTest {
@@ -69,25 +68,53 @@ class HolderCountTest {
     }
 
     @Test
-    @ExpectedToFail("presence reports do not cross the lazy links that carry a chain's events")
     void statusInAChainListsNoUnreachableServer() {
         Simulation chain = new Simulation(1, 4);
         List<RoomId> roomIds = createChainRooms(chain);
         chain.runFor(70_000);
 
-        for (RoomId roomId : roomIds) {
-            assertThat(chain.getServer(2).getNode().getRoomStatus(roomId).unreachableSince())
-                    .isEmpty();
+        assertUnreachableNames(chain, roomIds, 4, List.of());
+    }
+
+    /** Servers 0 to 4 form a ring, in which a stale report could circulate. Only server 0 reaches server 5. */
+    @Test
+    void statusInARingListsExactlyTheLostServer() {
+        Simulation ring = new Simulation(1, 6);
+        List<RoomId> roomIds = createRooms(ring);
+        for (int index = 0; index < 5; index++) {
+            ring.getNetwork().cutGroups(ring.selectServers(index), ring.selectServers((index + 2) % 5));
         }
+        ring.getNetwork().cutGroups(ring.selectServers(5), ring.selectServers(1, 2, 3, 4));
+        ring.runFor(70_000);
+        assertUnreachableNames(ring, roomIds, 6, List.of());
+
+        ring.getServer(5).kill();
+        ring.runFor(70_000);
+
+        assertUnreachableNames(ring, roomIds, 5, List.of(ring.getServer(5).getName()));
+    }
+
+    private static void assertUnreachableNames(
+            Simulation simulation, List<RoomId> roomIds, int serverCount, List<String> expectedNames) {
+        for (RoomId roomId : roomIds) {
+            for (int index = 0; index < serverCount; index++) {
+                assertThat(simulation.getServer(index).getNode().getRoomStatus(roomId).unreachableSince().keySet())
+                        .as("server %d in room %s", index, roomId)
+                        .containsExactlyElementsOf(expectedNames);
+            }
+        }
+    }
+
+    /** Starts each server at its own site, and creates shared rooms. */
+    private static List<RoomId> createRooms(Simulation simulation) {
+        simulation.getServers().forEach(server -> server.setSite("site" + server.getIndex()));
+        simulation.startServers();
+        return Stream.generate(() -> simulation.createRoom(simulation.getServers())).limit(16).toList();
     }
 
     /** Starts the four servers of {@code chain}, creates shared rooms, and cuts all pairs but those of adjacent indexes. */
     private static List<RoomId> createChainRooms(Simulation chain) {
-        chain.getServers().forEach(server -> server.setSite("site" + server.getIndex()));
-        chain.startServers();
-        List<RoomId> roomIds = Stream.generate(() -> chain.createRoom(chain.getServers()))
-                .limit(16)
-                .toList();
+        List<RoomId> roomIds = createRooms(chain);
         chain.getNetwork().cutGroups(chain.selectServers(0), chain.selectServers(2, 3));
         chain.getNetwork().cutGroups(chain.selectServers(1), chain.selectServers(3));
         return roomIds;
