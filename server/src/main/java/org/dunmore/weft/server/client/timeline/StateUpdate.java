@@ -325,13 +325,18 @@ final class StateUpdate {
 
     /** Adds the member events below {@code endPosition} that a lazily loading client needs to show {@code userIds}. */
     void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
-        for (String userId : hasAllMembers ? List.<String>of() : userIds.get()) {
+        // A client with all members lacks only the events that a later part of the log replaces.
+        StateGraph graph = room.getStateGraph();
+        if (hasAllMembers && graph.getEvent(graph.getCommittedEventCount() - 1).getPosition() < endPosition) {
+            return;
+        }
+        for (String userId : userIds.get()) {
             StateEvent member = target.get(EventTypes.MEMBER, userId);
             // If the current event is yet to follow, the one that it replaced has the sender's name until then.
             StateEvent earlier = member == null || eventIndexesByPosition.containsKey(reader.getShownPosition(member))
                     ? null
                     : member.skipInLineage(event -> event.getPosition() >= endPosition);
-            if (earlier != null && (earlier.equals(member) || earlier.getMembership() == Membership.JOIN)) {
+            if (earlier != null && (earlier.equals(member) ? !hasAllMembers : earlier.getMembership() == Membership.JOIN)) {
                 addEventBelow(earlier, endPosition);
             }
         }

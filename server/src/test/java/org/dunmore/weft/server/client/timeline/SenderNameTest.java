@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,28 @@ class SenderNameTest extends TwoServerRoom {
         client.catchUp();
         assertThat(client.stateByKey.get("m.room.member/" + bob.id()).get("content"))
                 .isEqualTo(alice.get(room, "/state/m.room.member/" + bob.id()).assertOk());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"leave", "ban", "rename"})
+    void longBacklogHasTheJoinOfASenderWhoseMemberEventChangesLater(String change) {
+        // A room's first members are its heroes, which every lazy client gets.
+        IntStream.range(0, 8).forEach(index -> west.getUser("admin" + index).joinRoom(room));
+        setName("Night Nurse");
+        creator.sendTexts(room, "earlier", 30);
+        SyncClient client = new SyncClient(alice, room, TestUser.encodeFilter(
+                "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
+        String memberKey = EventTypes.MEMBER + "/" + bob.id();
+        assertThat(client.stateByKey).doesNotContainKey(memberKey);
+        List<String> texts = bob.sendTexts(room, "x".repeat(1000), 1500);
+        changeMember(change);
+
+        client.syncOnce();
+
+        assertThat(client.getTexts()).contains(texts.getFirst());
+        assertThat(listNames(client.lastRoom.at("/state/events"))).containsExactly("Night Nurse");
+        client.catchUp();
+        client.assertStateIsCurrent();
     }
 
     private void setName(String name) {
