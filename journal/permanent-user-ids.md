@@ -19,7 +19,8 @@ The cost is that a mistaken deactivation cannot be undone.
 
 A deactivation of an earlier release was reversible, so its field reads as a suspension, and no row is rewritten.
 The first plan ignored all other fields. That would have given an account that format 6 had reactivated the history of its earlier rooms, as a former member. Its stored list of ended events is therefore still read: those memberships end, and those rooms are forgotten.
-If such an account has joined an earlier room again, it now also reads the period of the earlier membership, which format 6 hid under `history_visibility: joined`.
+That missed a room which the account had joined again, where `history_visibility: joined` gave it the period of the earlier membership. So `ReadAccess` ignores the user's member events up to the newest ended one.
+The list has only each room's last join, which is why a test of each event's own ID is not enough. Data formats up to 5 recorded no reactivation, so nothing distinguishes their two holders from one user who left and joined again.
 
 ## When the leave is written after a restore
 

@@ -21,11 +21,15 @@ public final class ReadAccess {
     private final VisibilitySettings settings;
     private final Room room;
     private final Ancestry ancestry;
+    private final EndedMemberships endedMemberships;
     private final String userId;
     private final boolean restrictedRoom;
     private final boolean followsLog;
     private final @Nullable StateEvent memberEvent;
     private final @Nullable StateEvent departure;
+
+    /** The user's member events up to this position may be those of the account's earlier holder. */
+    private final int lastEndedPosition;
 
     /** Computed at its first use, and only if {@link #followsLog}. */
     private @Nullable PositionRange joinedRange;
@@ -39,7 +43,7 @@ public final class ReadAccess {
 
     /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
     ReadAccess(
-            VisibilitySettings settings, Ancestry ancestry, String userId, boolean restrictedRoom, boolean followsLog) {
+            VisibilitySettings settings, Ancestry ancestry, EndedMemberships endedMemberships, String userId, boolean restrictedRoom, boolean followsLog) {
         this.followsLog = followsLog;
         this.settings = settings;
         room = settings.room();
@@ -50,6 +54,8 @@ public final class ReadAccess {
                 ? null
                 : room.getCurrentState().get(EventTypes.MEMBER, userId);
         departure = Memberships.findDeparture(memberEvent);
+        this.endedMemberships = endedMemberships;
+        lastEndedPosition = restrictedRoom ? endedMemberships.findLastPosition(memberEvent) : -1;
     }
 
     /**
@@ -57,7 +63,7 @@ public final class ReadAccess {
      * joined, as it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
      */
     public ReadAccess extendToLogPrefix() {
-        return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
+        return departure == null ? this : new ReadAccess(settings, ancestry, endedMemberships, userId, restrictedRoom, true);
     }
 
     /** Returns the user's member event in the current state, unless a pending restriction removes the user. */
@@ -193,7 +199,7 @@ public final class ReadAccess {
         HistoryVisibility setting = getSetting(frontier);
         StateEvent member =
                 setting.isRestricted() ? room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId) : null;
-        Membership membership = member == null ? Membership.NONE : member.getMembership();
+        Membership membership = member == null || member.getPosition() <= lastEndedPosition ? Membership.NONE : member.getMembership();
         cachedPermission = !setting.isRestricted()
                 || membership == Membership.JOIN
                 || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Set;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -14,6 +15,7 @@ public final class ViewRegistry {
     private final HistoryOrder.Tables orderTables;
     private final Ancestry ancestry = new Ancestry();
     private final Int2ObjectMap<RoomView> viewsByRoomNumber = new Int2ObjectOpenHashMap<>();
+    private EndedMemberships endedMemberships = _ -> Set.of();
 
     public ViewRegistry(KeyValueStore store, RoomRegistry rooms) {
         this.store = store;
@@ -34,8 +36,12 @@ public final class ViewRegistry {
         });
     }
 
+    public void setEndedMemberships(EndedMemberships endedMemberships) {
+        this.endedMemberships = endedMemberships;
+    }
+
     public RoomView getView(Room room) {
         return viewsByRoomNumber.computeIfAbsent(
-                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry));
+                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry, userId -> endedMemberships.getEventIds(userId)));
     }
 }

@@ -169,10 +169,15 @@ public final class Accounts {
                 .toList();
     }
 
+    /** Returns the account's {@link #ENDED_EVENT_IDS}. */
+    public Set<EventId> getEndedEventIds(String userId) {
+        return endedEventIdsByUser.getOrDefault(userId, Set.of());
+    }
+
     /** Returns whether a deactivation of {@code userId} has ended the join, invite or knock {@code eventId}. */
     public boolean isMembershipEnded(String userId, EventId eventId) {
         return statesByUser.get(userId) == AccountState.DEACTIVATED
-                || endedEventIdsByUser.getOrDefault(userId, Set.of()).contains(eventId);
+                || getEndedEventIds(userId).contains(eventId);
     }
 
     /** Appends {@code body} to {@code room}, with the mark of {@link UnverifiedAccounts} if it needs one. */

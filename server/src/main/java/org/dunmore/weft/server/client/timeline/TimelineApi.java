@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.EndedMemberships;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
@@ -67,6 +68,10 @@ public final class TimelineApi {
         BackgroundIndexer.startIndexing(context, services);
         SearchIndexer.startIndexing(context);
         search = new SearchEndpoint(services, new BlockFilters(context.store()));
+    }
+
+    public void setEndedMemberships(EndedMemberships endedMemberships) {
+        services.views().setEndedMemberships(endedMemberships);
     }
 
     public void addRoutes(Router router) {
