@@ -39,8 +39,19 @@ Seven days also make it likely that everybody leaves a room before the end. A de
 - Servers that had left before the redaction show the text to their former members until the erasure.
 - A split that outlasts the quarantine still erases wrongly. Any bounded wait has that case.
 
-## A departed origin needs a top-level server
+## A departed origin without a top-level server
 
-An origin has left, and holds a moderator's redaction. The top-level servers are silent, and the moderator's server asks for the proof. In one run they are dead, and the moderator is honest. In the other they
-have demoted the moderator, whose server is hostile; they tell the origin nothing, because it may not read the room. The origin receives the same bytes in both runs, and other members below the top level can be accomplices.
-Signing destroys text in the second run. Refusing leaves hidden text stored in the first, where `weft erase` lists it, so Weft refuses. The evidence rules signed in both.
+The first design signed only for a top-level server. Its argument: silent top-level servers may be dead, or may have demoted a moderator whose hostile server asks, and the origin receives the same bytes in both runs.
+That was wrong in one point. The origin can ask, and a running top-level server answers its pulls. The runs are equal only while that server is unreachable, which is the split that the quarantine already bounds for a joined origin.
+
+| Option | Result |
+|---|---|
+| Only top-level servers | One dead creator's server keeps the text for ever. 1b6777a5 erased it |
+| Any member after the quarantine | By reading, a demoted moderator's hostile server erases although the creator's server is reachable, as at 1b6777a5 |
+| The origin alone after a timeout | By reading, it erases although a reachable honest member holds the demotion |
+| **A member's request, after a quarantine of unanswered pulls** | Chosen. The origin must hold the redaction. `ErasureEvidenceTest.bannedOrigin…` has the cases |
+
+Members without a moderator ask after two quarantines and judge only then, so that a large room sends few requests.
+
+An origin that left before the redaction still needs a top-level server, as at 1b6777a5. It knows no later state, so a moderator of its last state may have been demoted years ago, in full view of every member.
+That moderator's hostile server could then erase all of the origin's texts once the top-level servers are gone, with the same bytes that an honest one sends. No split is involved, so no quarantine bounds it.

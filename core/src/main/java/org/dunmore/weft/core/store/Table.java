@@ -92,6 +92,7 @@ public enum Table {
     ERASURE_REQUEST_TIMERS(0xB9),
     PROOF_CURSORS(0xBA),
     CITATION_BACKFILL(0xBB),
+    TOP_LEVEL_TIMERS(0xBF),
 
     // Client API: 0x50-0x7F
     ACCOUNTS(0x50, Kind.REPLICATED),

@@ -43,7 +43,12 @@ public final class ReadAccess {
 
     /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
     ReadAccess(
-            VisibilitySettings settings, Ancestry ancestry, EndedMemberships endedMemberships, String userId, boolean restrictedRoom, boolean followsLog) {
+            VisibilitySettings settings,
+            Ancestry ancestry,
+            EndedMemberships endedMemberships,
+            String userId,
+            boolean restrictedRoom,
+            boolean followsLog) {
         this.followsLog = followsLog;
         this.settings = settings;
         room = settings.room();
@@ -63,7 +68,9 @@ public final class ReadAccess {
      * joined, as it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
      */
     public ReadAccess extendToLogPrefix() {
-        return departure == null ? this : new ReadAccess(settings, ancestry, endedMemberships, userId, restrictedRoom, true);
+        return departure == null
+                ? this
+                : new ReadAccess(settings, ancestry, endedMemberships, userId, restrictedRoom, true);
     }
 
     /** Returns the user's member event in the current state, unless a pending restriction removes the user. */
@@ -199,7 +206,8 @@ public final class ReadAccess {
         HistoryVisibility setting = getSetting(frontier);
         StateEvent member =
                 setting.isRestricted() ? room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId) : null;
-        Membership membership = member == null || member.getPosition() <= lastEndedPosition ? Membership.NONE : member.getMembership();
+        Membership membership =
+                member == null || member.getPosition() <= lastEndedPosition ? Membership.NONE : member.getMembership();
         cachedPermission = !setting.isRestricted()
                 || membership == Membership.JOIN
                 || (membership == Membership.INVITE && setting == HistoryVisibility.INVITED);

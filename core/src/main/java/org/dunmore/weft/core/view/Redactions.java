@@ -142,6 +142,13 @@ public final class Redactions {
                 : (!needsRedactLevel || precedesLossOfPower(redaction)) && !revocations.isCanceled(redaction);
     }
 
+    /** Returns whether an uncontested redaction of {@code target} takes effect. */
+    public boolean justifiesErasure(StoredEvent target) {
+        return listPositions(store, room, target)
+                .intStream()
+                .anyMatch(position -> computeErasureEffect(room.getEvent(position), target) == Effect.APPLIED);
+    }
+
     /** As {@link #computeEffect}, but {@link Effect#INVALID} for a contested redaction, which never justifies an erasure. */
     public Effect computeErasureEffect(StoredEvent redaction, StoredEvent target) {
         Effect effect = computeEffect(redaction, target);

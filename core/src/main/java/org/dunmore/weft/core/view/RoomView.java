@@ -41,7 +41,12 @@ public final class RoomView {
 
     private boolean restricted;
 
-    RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry, EndedMemberships endedMemberships) {
+    RoomView(
+            KeyValueStore store,
+            Room room,
+            HistoryOrder.Tables orderTables,
+            Ancestry ancestry,
+            EndedMemberships endedMemberships) {
         this.endedMemberships = endedMemberships;
         this.store = store;
         this.room = room;

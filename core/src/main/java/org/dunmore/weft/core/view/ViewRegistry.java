@@ -42,6 +42,7 @@ public final class ViewRegistry {
 
     public RoomView getView(Room room) {
         return viewsByRoomNumber.computeIfAbsent(
-                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry, userId -> endedMemberships.getEventIds(userId)));
+                room.getNumber(),
+                _ -> new RoomView(store, room, orderTables, ancestry, userId -> endedMemberships.getEventIds(userId)));
     }
 }

@@ -59,6 +59,7 @@ public final class Eraser {
     private final Function<Room, RoomView> views;
     private final long quarantineMillis;
     private final TopLevelServers topLevelServers = new TopLevelServers();
+    private final TopLevelTimeouts timeouts;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
@@ -83,6 +84,7 @@ public final class Eraser {
         this.views = views;
         quarantineMillis = quarantine.toMillis();
         StoredTimers timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
+        timeouts = new TopLevelTimeouts(context, pulls, topLevelServers, timers, quarantineMillis);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
                 context,
@@ -101,7 +103,8 @@ public final class Eraser {
                 timers,
                 this::permitsRepublication,
                 new RepublicationPolicy());
-        signer = new ProofSigner(context, gateway, outbox, topLevelServers, republisher, timers, quarantineMillis);
+        signer = new ProofSigner(
+                context, gateway, outbox, topLevelServers, timeouts, views, republisher, timers, quarantineMillis);
         context.rooms()
                 .addTypeListener(EventTypes.REDACTION, (room, event) -> confirmer.addEntry(room, event.getPosition()));
         context.rooms().setImportedProofListener(republisher::addEntry);
@@ -111,7 +114,8 @@ public final class Eraser {
         ProofIndex index = new ProofIndex(context);
         ProofAnnouncer announcer = new ProofAnnouncer(context, pulls, jobs, index, views, topLevelServers);
         notices = new LegacyNotices(context, gateway, outbox, jobs, index, announcer);
-        new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices).startPulling();
+        new ProofPulls(context, gateway, pulls, jobs, index, announcer, receivedProofs, notices, timeouts)
+                .startPulling();
         announcer.startAnnouncing();
         SupersededEvents.startErasing(context, signer, jobs);
         queueEarlierRedactions();
@@ -249,9 +253,16 @@ public final class Eraser {
         boolean ownTarget = signer.maySign(room, target);
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         if (!ownTarget && levels.exceedsServer(levels.getRedactLevel(), context.getServerName())) {
-            return null;
+            // Most members have no moderator. They judge and request only what is left after a second quarantine.
+            return new ProofPublisher.Request(
+                    target, 2 * quarantineMillis, () -> requestIfApplied(room, redaction, target));
         }
         Redactions.Effect effect = judgeRedaction(room, redaction, target);
+        if (ownTarget
+                && effect == Redactions.Effect.SUPPRESSED
+                && !room.getServers().isJoined(context.getServerName())) {
+            timeouts.startWaiting(room);
+        }
         if (effect != Redactions.Effect.APPLIED) {
             requests.cancelRequest(room, redaction.getPosition(), target);
             return effect == Redactions.Effect.INVALID ? null : ProofPublisher.Request.createSuspended(target);
@@ -265,6 +276,14 @@ public final class Eraser {
                 target,
                 delayMillis,
                 context.rooms().canMerge(room) ? null : () -> eraseWithoutEvent(room, redaction, target));
+    }
+
+    private void requestIfApplied(Room room, StoredEvent redaction, StoredEvent target) {
+        switch (judgeRedaction(room, redaction, target)) {
+            case APPLIED -> requests.requestProof(room, redaction, target);
+            case INVALID -> confirmer.removeEntry(room, redaction.getPosition());
+            case SUPPRESSED -> {}
+        }
     }
 
     /** A server that has left receives no demotion, so its quarantine runs only if no member could have written one. */

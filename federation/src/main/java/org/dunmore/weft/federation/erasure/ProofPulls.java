@@ -52,6 +52,7 @@ final class ProofPulls implements PullTopic {
     private final ProofAnnouncer announcer;
     private final ReceivedProofs receivedProofs;
     private final LegacyNotices legacyNotices;
+    private final TopLevelTimeouts timeouts;
     private final Alarm idleAlarm;
     private final Map<RoomId, Long> lastAppendMillis = new LinkedHashMap<>();
     private final Map<PullTarget, Integer> pageCounts = new HashMap<>();
@@ -64,7 +65,8 @@ final class ProofPulls implements PullTopic {
             ProofIndex index,
             ProofAnnouncer announcer,
             ReceivedProofs receivedProofs,
-            LegacyNotices legacyNotices) {
+            LegacyNotices legacyNotices,
+            TopLevelTimeouts timeouts) {
         this.context = context;
         this.gateway = gateway;
         this.pulls = pulls;
@@ -73,6 +75,7 @@ final class ProofPulls implements PullTopic {
         this.announcer = announcer;
         this.receivedProofs = receivedProofs;
         this.legacyNotices = legacyNotices;
+        this.timeouts = timeouts;
         idleAlarm = new Alarm(context.scheduler(), this::pullIdleRooms);
     }
 
@@ -116,6 +119,7 @@ final class ProofPulls implements PullTopic {
         if (room == null) {
             return false;
         }
+        timeouts.recordAnswer(source);
         if (!receivedProofs.applyProofs(source.roomId(), proofs)) {
             jobs.addJob(new PostponedPull(pulls, source));
             return false;
@@ -159,6 +163,7 @@ final class ProofPulls implements PullTopic {
 
     @Override
     public void handleEarlierRelease(PullTarget target, PullStep step) {
+        timeouts.recordAnswer(target);
         if (step == PullStep.NOTICE) {
             legacyNotices.sendNotices(target);
         } else if (gateway.getRecovery().isLossSuspected()) {
@@ -217,12 +222,13 @@ final class ProofPulls implements PullTopic {
         List<String> names = listMemberNames(room).stream()
                 .sorted(Comparator.comparing(name -> !announcer.isTopLevel(room, name)))
                 .toList();
-        return (names.size() <= 2
+        Stream<PullTarget> sources = (names.size() <= 2
                         ? names.stream()
                         : Stream.of(
                                 names.getFirst(),
                                 names.get(1 + context.scheduler().drawRandom(names.size() - 1))))
                 .map(name -> new PullTarget(room.getId(), name));
+        return Stream.concat(sources, timeouts.startPulls(room)).distinct();
     }
 
     /** Each origin's latest branch comes first, so that one origin's forks displace no other's head. */

@@ -56,11 +56,11 @@ final class ProofRequests {
         this.listener = listener;
     }
 
-    /** Asks the origin of {@code target} for a proof, if it has left and this server is at the top level or was at its removal. */
+    /** Asks the origin of {@code target} for a proof, if it has left and this server is joined, or was at the top level at its removal. */
     void requestProof(Room room, StoredEvent redaction, StoredEvent target) {
         ServerCertificate origin = room.getOrigin(target).getCertificate();
         if (room.getServers().isJoined(origin.name())
-                || !(topLevelServers.includesServer(room, context.getServerName())
+                || !(room.getServers().isJoined(context.getServerName())
                         || topLevelServers.includedServerAtRemoval(room, context.getServerName(), origin.name()))) {
             return;
         }

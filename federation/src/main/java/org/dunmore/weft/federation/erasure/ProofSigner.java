@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
@@ -12,6 +13,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.gateway.Delivery;
 import org.dunmore.weft.federation.gateway.OfferDelivery;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers the {@link ProofRequests} of other servers. An origin that has left learns of no later demotion, so it signs only
  * for the {@link TopLevelServers}, after the quarantine, and once the requester holds every demotion that the origin holds.
+ * After their {@linkplain TopLevelTimeouts timeout} it signs for any member, but only for a redaction that it holds.
  */
 final class ProofSigner {
     /** A requester of an earlier release cancels a request up to 1 s after it has stored the demotion. */
@@ -37,6 +40,8 @@ final class ProofSigner {
     private final RoomGateway gateway;
     private final Outbox outbox;
     private final TopLevelServers topLevelServers;
+    private final TopLevelTimeouts timeouts;
+    private final Function<Room, RoomView> views;
     private final ProofPublisher republisher;
     private final StoredTimers timers;
     private final long quarantineMillis;
@@ -47,6 +52,8 @@ final class ProofSigner {
             RoomGateway gateway,
             Outbox outbox,
             TopLevelServers topLevelServers,
+            TopLevelTimeouts timeouts,
+            Function<Room, RoomView> views,
             ProofPublisher republisher,
             StoredTimers timers,
             long quarantineMillis) {
@@ -54,6 +61,8 @@ final class ProofSigner {
         this.gateway = gateway;
         this.outbox = outbox;
         this.topLevelServers = topLevelServers;
+        this.timeouts = timeouts;
+        this.views = views;
         this.republisher = republisher;
         this.timers = timers;
         this.quarantineMillis = quarantineMillis;
@@ -87,10 +96,16 @@ final class ProofSigner {
                 || gateway.hasPendingEvents(room.getId())) {
             return createReceipt(request, false, null);
         }
-        if (!topLevelServers.includesServer(room, requesterName)) {
+        boolean isTopLevel = topLevelServers.includesServer(room, requesterName);
+        if (!isTopLevel
+                && !(position >= 0
+                        && room.getServers().isJoined(requesterName)
+                        && views.apply(room).getRedactions().justifiesErasure(room.getEvent(position)))) {
             return createReceipt(request, true, null);
         }
-        if (measureEffectiveMillis(room, request) < quarantineMillis || !isRequesterInformed.test(room)) {
+        boolean isDue =
+                isTopLevel ? measureEffectiveMillis(room, request) >= quarantineMillis : timeouts.hasExpired(room);
+        if (!isDue || !isRequesterInformed.test(room)) {
             return createReceipt(request, false, null);
         }
         return createReceipt(

@@ -66,9 +66,13 @@ final class StoredTimers {
         return 0;
     }
 
-    void stopTimer(byte[] key) {
+    boolean isRunning(byte[] key) {
         byte[] value = store.get(key);
-        if (value != null && value.length > 0) {
+        return value != null && value.length == Long.BYTES;
+    }
+
+    void stopTimer(byte[] key) {
+        if (isRunning(key)) {
             store.put(key, new byte[0]);
         }
     }

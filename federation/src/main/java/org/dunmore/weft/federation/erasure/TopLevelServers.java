@@ -22,7 +22,11 @@ final class TopLevelServers {
     private final Map<Room, CachedNames> cache = new HashMap<>();
 
     boolean includesServer(Room room, String serverName) {
-        return getNames(room).topLevel.serverNames.contains(serverName);
+        return getServerNames(room).contains(serverName);
+    }
+
+    Set<String> getServerNames(Room room) {
+        return getNames(room).topLevel.serverNames;
     }
 
     /** Returns whether a joined user who may redact has a higher level than {@code userId}. */

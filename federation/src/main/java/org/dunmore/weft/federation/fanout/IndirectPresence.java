@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.LinkState;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,8 @@ final class IndirectPresence {
             if (!leavesTree) {
                 nextMillis = Math.min(nextMillis, dueMillis);
             }
-            if (leavesTree || (state.isEager() && replica.isMember(link.getPeer().getName()))) {
+            if (leavesTree
+                    || (state.isEager() && replica.isMember(link.getPeer().getName()))) {
                 result.put(link, new Neighbor(state.getPresence(), state.isTreeEdge(), leavesTree));
             }
         }

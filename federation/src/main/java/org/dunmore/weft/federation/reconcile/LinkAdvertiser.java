@@ -126,7 +126,10 @@ final class LinkAdvertiser {
             sentIndirectPresence = indirectEntries;
             sentPresence = presence;
             connection.sendMessage(new Presence(
-                    roomId, Stream.concat(presence.stream(), indirectEntries.stream()).limit(Presence.MAX_MEMBERS).toList()));
+                    roomId,
+                    Stream.concat(presence.stream(), indirectEntries.stream())
+                            .limit(Presence.MAX_MEMBERS)
+                            .toList()));
         }
         return Math.min(reportBacklog(connection, now), announceTips(connection, now));
     }

@@ -98,7 +98,12 @@ class HolderCountTest {
             Simulation simulation, List<RoomId> roomIds, int serverCount, List<String> expectedNames) {
         for (RoomId roomId : roomIds) {
             for (int index = 0; index < serverCount; index++) {
-                assertThat(simulation.getServer(index).getNode().getRoomStatus(roomId).unreachableSince().keySet())
+                assertThat(simulation
+                                .getServer(index)
+                                .getNode()
+                                .getRoomStatus(roomId)
+                                .unreachableSince()
+                                .keySet())
                         .as("server %d in room %s", index, roomId)
                         .containsExactlyElementsOf(expectedNames);
             }
@@ -109,7 +114,9 @@ class HolderCountTest {
     private static List<RoomId> createRooms(Simulation simulation) {
         simulation.getServers().forEach(server -> server.setSite("site" + server.getIndex()));
         simulation.startServers();
-        return Stream.generate(() -> simulation.createRoom(simulation.getServers())).limit(16).toList();
+        return Stream.generate(() -> simulation.createRoom(simulation.getServers()))
+                .limit(16)
+                .toList();
     }
 
     /** Starts the four servers of {@code chain}, creates shared rooms, and cuts all pairs but those of adjacent indexes. */

@@ -214,13 +214,27 @@ class ContestedErasureTest {
         return receipts;
     }
 
+    @Test
+    void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan() {
+        createRoom(1);
+        List.of(CREATOR, ADMINISTRATOR, AUTHOR)
+                .forEach(index -> fixture.getServer(index).kill());
+        awaitResult(redactEvent(MODERATOR, target));
+        fixture.setMembership(MODERATOR, AUTHOR, "ban");
+        assertErasureWithNewKey();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {CREATOR, MODERATOR})
-    void originWithNewKeyConfirmsRedactionThatArrivesWithItsBan(int senderIndex) {
+    void originWithNewKeySignsForATopLevelServer(int senderIndex) {
         createRoom(1);
         List.of(ADMINISTRATOR, AUTHOR).forEach(index -> fixture.getServer(index).kill());
         awaitResult(redactEvent(senderIndex, target));
         fixture.setMembership(senderIndex, AUTHOR, "ban");
+        assertErasureWithNewKey();
+    }
+
+    private void assertErasureWithNewKey() {
         fixture.getServer(AUTHOR).replaceKey();
         fixture.getServer(AUTHOR).start();
 

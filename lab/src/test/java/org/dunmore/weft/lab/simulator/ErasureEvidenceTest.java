@@ -69,21 +69,56 @@ class ErasureEvidenceTest {
         assertThat(List.of(CREATOR, ORIGIN)).allMatch(this::isErased);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void bannedOriginSignsOnceATopLevelServerReturns(boolean isRelayLost) {
-        fixture.getServer(CREATOR).kill();
+    @Test
+    void bannedOriginAsksTheRelay() {
         deliverBanByRelay();
-        if (isRelayLost) {
-            fixture.getServer(RELAY).kill();
-        }
+
         healNetwork();
+
+        assertThat(List.of(MODERATOR, ORIGIN, RELAY)).allMatch(this::isErased);
+    }
+
+    @Test
+    void bannedOriginAcceptsTheModeratorsRequestOnceTheRelayIsLost() {
+        deliverBanByRelay();
+        fixture.getServer(RELAY).kill();
+        fixture.getNetwork().healNetwork();
+        simulation.runFor(SETTLE_MILLIS);
         assertThat(isErased(ORIGIN)).isFalse();
 
-        fixture.getServer(CREATOR).start();
+        simulation.runFor(QUARANTINE_MILLIS);
+
+        assertThat(List.of(MODERATOR, ORIGIN)).allMatch(this::isErased);
+    }
+
+    @Test
+    void bannedOriginAcceptsTheRelaysRequestOnceTheModeratorIsLost() {
+        deliverBanByRelay();
+        fixture.getServer(MODERATOR).kill();
+
+        healNetwork();
+        fixture.restartServer(ORIGIN, _ -> {});
         awaitQuarantine();
 
-        assertThat(List.of(CREATOR, MODERATOR, ORIGIN)).allMatch(this::isErased);
+        assertThat(List.of(ORIGIN, RELAY)).allMatch(this::isErased);
+    }
+
+    /** The moderator's server never receives its demotion, and keeps requesting the proof. */
+    @Test
+    void bannedOriginSignsForNoMemberWhileATopLevelServerAnswers() {
+        fixture.splitNetwork(CREATOR);
+        setModeratorLevels(0);
+        deliverBanByRelay();
+        fixture.getServer(CREATOR).start();
+        awaitQuarantine();
+        BundleTransport.exchangeBundles(fixture, ORIGIN, CREATOR);
+        BundleTransport.exchangeBundles(fixture, ORIGIN, CREATOR);
+
+        fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR, RELAY));
+        awaitQuarantine();
+        awaitQuarantine();
+
+        assertThat(isErased(ORIGIN)).isFalse();
     }
 
     @ParameterizedTest
@@ -181,16 +216,16 @@ class ErasureEvidenceTest {
     }
 
     @Test
-    void bannedOriginSignsByBundles() {
+    void bannedOriginAsksTheRelayByBundles() {
         deliverBanByRelay();
         awaitQuarantine();
 
-        for (int index : List.of(CREATOR, CREATOR)) {
+        for (int index : List.of(RELAY, MODERATOR, RELAY, MODERATOR)) {
             BundleTransport.exchangeBundles(fixture, ORIGIN, index);
             simulation.runFor(10_000);
         }
 
-        assertThat(List.of(CREATOR, MODERATOR, ORIGIN, RELAY)).allMatch(this::isErased);
+        assertThat(List.of(MODERATOR, ORIGIN, RELAY)).allMatch(this::isErased);
     }
 
     /** The bundle has the heads of a member, and ends before their last pack. */
@@ -288,6 +323,7 @@ class ErasureEvidenceTest {
     }
 
     private void deliverBanByRelay() {
+        fixture.getServer(CREATOR).kill();
         fixture.splitNetwork(ORIGIN);
         simulation.runFor(SETTLE_MILLIS);
         redactTarget(MODERATOR);

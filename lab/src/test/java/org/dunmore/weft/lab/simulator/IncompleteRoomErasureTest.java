@@ -14,12 +14,18 @@ import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A demotion prevents an erasure if it arrives within the quarantine, however the transfers are interrupted. */
+@ParameterizedClass
+@EnumSource(
+        value = RoomVersion.class,
+        names = {"WEFT_1", "WEFT_2"})
 class IncompleteRoomErasureTest {
     private static final int CREATOR = 0;
     private static final int MODERATOR = 1;
@@ -28,13 +34,21 @@ class IncompleteRoomErasureTest {
     private static final int QUARANTINE_MILLIS = 600_000;
     private static final int OUTAGE_MILLIS = 120_000;
 
-    /** The version determines the room's ID, whose tree must have an edge from the moderator to the origin. */
-    private final Simulation simulation = new Simulation(1, 3)
-            .setRoomVersion(RoomVersion.WEFT_1)
-            .setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
+    /** A connection that was opened on a fast link starts a gap with a pack of 4,096 events, which takes this long at 16 kbit/s. */
+    private static final int FULL_PACK_MILLIS = 125_000;
 
-    private final Fixture fixture = Fixture.createFixture(simulation, 3);
-    private final EventId target = createTarget();
+    private final RoomVersion version;
+    private final Simulation simulation;
+    private final Fixture fixture;
+    private final EventId target;
+
+    IncompleteRoomErasureTest(RoomVersion version) {
+        this.version = version;
+        simulation =
+                new Simulation(1, 3).setRoomVersion(version).setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
+        fixture = Fixture.createFixture(simulation, 3);
+        target = createTarget();
+    }
 
     @ParameterizedTest
     @CsvSource({
@@ -47,7 +61,9 @@ class IncompleteRoomErasureTest {
     })
     void originAwaitsTheEndOfASlowTransfer(boolean isDemoted, String interruption, int idleMillis) {
         EventId redaction = createBacklog(isDemoted, idleMillis);
-        startSlowTransfer(redaction);
+        // The version determines the room's ID, and so its tree. In that of WEFT_2 the redaction is no live event.
+        boolean isInFullPack = idleMillis == 0 && version == RoomVersion.WEFT_2;
+        startSlowTransfer(redaction, Simulation.CONVERGENCE_MILLIS + (isInFullPack ? FULL_PACK_MILLIS : 0));
         if (!interruption.equals("none")) {
             fixture.splitNetwork(ORIGIN);
             simulation.runFor(1000);
@@ -91,7 +107,7 @@ class IncompleteRoomErasureTest {
         List<byte[]> lateBundle = BundleTransport.exportBundle(fixture, MODERATOR, ORIGIN, false);
         fixture.getNetwork().healNetwork(simulation.selectServers(CREATOR), simulation.selectServers(MODERATOR));
         fixture.awaitEvent(MODERATOR, last);
-        startSlowTransfer(redaction);
+        startSlowTransfer(redaction, Simulation.CONVERGENCE_MILLIS);
         fixture.splitNetwork(ORIGIN);
         simulation.runFor(OUTAGE_MILLIS);
         // These events are not part of the backlog, and their commit makes the stream's events durable.
@@ -239,11 +255,12 @@ class IncompleteRoomErasureTest {
         return redaction;
     }
 
-    private void startSlowTransfer(EventId redaction) {
+    private void startSlowTransfer(EventId redaction, long timeoutMillis) {
         fixture.getNetwork()
                 .addLink(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR), 16_000, 100, 0);
         fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(MODERATOR));
-        fixture.awaitEvent(ORIGIN, redaction);
+        simulation.runUntil(
+                () -> fixture.hasEvent(ORIGIN, redaction), timeoutMillis, () -> "the origin lacks " + redaction);
         simulation.runFor(30_000);
         assertThat(fixture.getRoom(ORIGIN).getLength()).isLessThan(BACKLOG_COUNT);
         assertThat(isErased(ORIGIN)).isFalse();

@@ -285,27 +285,33 @@ class AccountStateTest {
     void accountThatFormat6ReactivatedReadsNoEarlierPeriodAfterARejoin(String visibility) {
         String roomId = createRoom("public_chat");
         String path = "/rooms/" + roomId;
-        owner.put(path + "/state/m.room.history_visibility", "{'history_visibility':'" + visibility + "'}").assertOk();
+        owner.put(path + "/state/m.room.history_visibility", "{'history_visibility':'" + visibility + "'}")
+                .assertOk();
         inviteNurse(roomId);
         owner.sendText(roomId, "secret after the invite").assertOk();
         exchangeEvents();
         getNurse().joinRoom(roomId).assertOk();
         User moderator = getModerator();
         String secretId = moderator.sendText(roomId, "secret after the join").getString("event_id");
-        String lastJoinId = getNurse().put(path + "/state/m.room.member/" + NURSE_ID, "{'membership':'join','displayname':'First'}").getString("event_id");
+        String lastJoinId = getNurse()
+                .put(path + "/state/m.room.member/" + NURSE_ID, "{'membership':'join','displayname':'First'}")
+                .getString("event_id");
         getNurse().sendText(roomId, "secret of the first holder").assertOk();
         getNurse().post(path + "/leave", "{}").assertOk();
         getNurse().joinRoom(roomId).assertOk();
         moderator.sendText(roomId, "welcome").assertOk();
         getNurse().get(path + "/event/" + secretId).assertOk();
         MemoryStore earlierData = createBackup();
-        editNurseAccount(earlierData, account -> account.putArray("ended_event_ids").add(lastJoinId));
+        editNurseAccount(
+                earlierData, account -> account.putArray("ended_event_ids").add(lastJoinId));
 
         startServer(earlierData);
 
         getNurse().get(path + "/event/" + secretId).assertError(404, "M_NOT_FOUND");
         for (String readPath : List.of("/sync", path + "/messages?dir=b&limit=100")) {
-            assertThat(getNurse().get(readPath).assertOk().toString()).contains("welcome").doesNotContain("secret");
+            assertThat(getNurse().get(readPath).assertOk().toString())
+                    .contains("welcome")
+                    .doesNotContain("secret");
         }
     }
 

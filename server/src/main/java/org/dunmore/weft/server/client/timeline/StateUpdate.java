@@ -336,7 +336,8 @@ final class StateUpdate {
             StateEvent earlier = member == null || eventIndexesByPosition.containsKey(reader.getShownPosition(member))
                     ? null
                     : member.skipInLineage(event -> event.getPosition() >= endPosition);
-            if (earlier != null && (earlier.equals(member) ? !hasAllMembers : earlier.getMembership() == Membership.JOIN)) {
+            if (earlier != null
+                    && (earlier.equals(member) ? !hasAllMembers : earlier.getMembership() == Membership.JOIN)) {
                 addEventBelow(earlier, endPosition);
             }
         }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventTypes;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,8 +65,11 @@ class SenderNameTest extends TwoServerRoom {
         IntStream.range(0, 8).forEach(index -> west.getUser("admin" + index).joinRoom(room));
         setName("Night Nurse");
         creator.sendTexts(room, "earlier", 30);
-        SyncClient client = new SyncClient(alice, room, TestUser.encodeFilter(
-                "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
+        SyncClient client = new SyncClient(
+                alice,
+                room,
+                TestUser.encodeFilter(
+                        "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
         String memberKey = EventTypes.MEMBER + "/" + bob.id();
         assertThat(client.stateByKey).doesNotContainKey(memberKey);
         List<String> texts = bob.sendTexts(room, "x".repeat(1000), 1500);
