@@ -96,7 +96,7 @@ for free_kib in 0 300 1200; do
   check_data
 done
 
-for pattern in '*.sst' '*.blob' '*.log' 'MANIFEST-*' CURRENT CONFIRMED IDENTITY '*.copy'; do
+for pattern in '*.sst' '*.blob' '*.log' 'MANIFEST-*[0-9]' CURRENT CONFIRMED IDENTITY '*.copy'; do
   echo "Each read of $pattern fails."
   reset_data
   touch data/DAMAGED

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.config.ConfigException;
@@ -141,7 +142,7 @@ abstract class DataCommand implements Callable<Integer> {
                 throw new ConfigException(target + " is inside data_directory, so it would be lost with the data");
             }
             // Reports a stopped server or a wrong token before the copy of the uploads.
-            JsonClient.forAdminApi(config).get("/status");
+            sendAfterRepair(config, admin -> admin.get("/status"));
             try (PartialOutput output = new PartialOutput(target)) {
                 Path staging = output.getDirectory();
                 MediaDirectory media = new MediaDirectory(config.dataDirectory());
@@ -160,20 +161,20 @@ abstract class DataCommand implements Callable<Integer> {
             }
         }
 
-        /** The server verifies its files for a checkpoint. Damage that its mirror cannot repair makes it rebuild the database. */
-        private JsonNode requestCheckpoint(ServerConfig config) {
+        /** Repeats {@code request} while the server reloads or rebuilds its database because of damage. */
+        private JsonNode sendAfterRepair(ServerConfig config, Function<JsonClient, JsonNode> request) {
             JsonClient admin = JsonClient.forAdminApi(config);
             try {
-                return admin.postWithoutTimeout("/checkpoints");
+                return request.apply(admin);
             } catch (ConfigException e) {
                 if (!DiskRepair.isRepairPending(config.dataDirectory())) {
                     throw e;
                 }
             }
-            spec.commandLine().getErr().println("The database is damaged; waiting for the server to rebuild it");
+            spec.commandLine().getErr().println("The database is damaged; waiting for a running server to repair it");
             for (long startNanos = System.nanoTime(); ; LockSupport.parkNanos(POLL_INTERVAL.toNanos())) {
                 try {
-                    return admin.postWithoutTimeout("/checkpoints");
+                    return request.apply(admin);
                 } catch (ConfigException e) {
                     if (System.nanoTime() - startNanos > REBUILD_TIMEOUT.toNanos()
                             || Thread.currentThread().isInterrupted()) {
@@ -184,7 +185,9 @@ abstract class DataCommand implements Callable<Integer> {
         }
 
         private void copyCheckpoint(ServerConfig config, Path staging) throws IOException {
-            String name = requestCheckpoint(config).path("name").asString();
+            String name = sendAfterRepair(config, admin -> admin.postWithoutTimeout("/checkpoints"))
+                    .path("name")
+                    .asString();
             if (!name.matches(Database.CHECKPOINT_PREFIX + "[0-9]+")) {
                 throw new ConfigException("admin.listen is not the address of a Weft server");
             }

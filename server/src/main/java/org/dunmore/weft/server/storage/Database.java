@@ -302,9 +302,9 @@ public final class Database implements AutoCloseable {
             repairFiles();
             verifyChecksums();
         } catch (IOException e) {
-            throw requestRebuildIfDamaged(new StorageException("cannot repair " + directory, e));
+            throw requestReloadIfDamaged(new StorageException("cannot repair " + directory, e));
         } catch (StorageException e) {
-            throw requestRebuildIfDamaged(e);
+            throw requestReloadIfDamaged(e);
         } finally {
             purgeLock.unlock();
         }
@@ -322,7 +322,7 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private StorageException requestRebuildIfDamaged(StorageException failure) {
+    private StorageException requestReloadIfDamaged(StorageException failure) {
         if (failure.isDamage()) {
             DamageMarker.createFile(directory, failure);
             unrepairedDamage.complete(failure);
@@ -471,7 +471,7 @@ public final class Database implements AutoCloseable {
                 }
                 if (!Mirror.isBulkFile(name) && Files.notExists(directory.resolve(name))) {
                     // RocksDB would go on appending to the deleted file.
-                    unrepairedDamage.complete(new StorageException(
+                    requestReloadIfDamaged(new StorageException(
                             "cannot write to " + directory, new DamagedFileException(name + " was deleted")));
                 }
                 return mirror.repairFile(name, proceed);
@@ -615,7 +615,7 @@ public final class Database implements AutoCloseable {
             throw failure;
         }
         if (wasLastAttempt) {
-            throw requestRebuildIfDamaged(failure);
+            throw requestReloadIfDamaged(failure);
         }
         return !scrubber.repairDamage(failure);
     }

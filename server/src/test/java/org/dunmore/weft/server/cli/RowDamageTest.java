@@ -134,14 +134,16 @@ class RowDamageTest extends FederationFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void backupRepairsDamageFirst(boolean hasMirror) throws Exception {
+    @ValueSource(strings = {"table", "table and mirror", "manifest"})
+    void backupRepairsDamageFirst(String target) throws Exception {
         JsonNode expected = getSummary("north");
         createBackup();
-        if (hasMirror) {
-            FileFault.BIT_FLIP.damageFile(findNewestFile(".sst"), 100);
-        } else {
-            StoredRows.damageNewestBlocks(data, List.of(Table.LOG_UNCOPIED));
+        switch (target) {
+            case "table" -> FileFault.BIT_FLIP.damageFile(findNewestFile(".sst"), 100);
+            case "manifest" ->
+                Files.delete(
+                        data.resolve(Files.readString(data.resolve("CURRENT")).strip()));
+            default -> StoredRows.damageNewestBlocks(data, List.of(Table.LOG_UNCOPIED));
         }
 
         Path backup = createBackup();
@@ -151,7 +153,7 @@ class RowDamageTest extends FederationFixture {
                         .get("/status")
                         .path("damage")
                         .toString())
-                .contains(hasMirror ? "restored from the mirror" : "was rebuilt");
+                .contains(target.endsWith("mirror") ? "was rebuilt" : "restored from the mirror");
         federation.stopServer("north");
         Files.move(data, directory.resolve("discarded"));
         runOn("north", "restore", backup);
