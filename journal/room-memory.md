@@ -15,3 +15,15 @@ the first page of each paged array, which was never evicted while it was short, 
 
 **Not reached: 256 MiB in 3,000 rooms.** A small room still takes about 30 kB, spread over more than 60 classes, of which none has over 3 kB. Only unloading whole rooms can remove that, and the views, the links and `/sync` all hold references to a room.
 The cost of the smaller cache for a server with thousands of busy rooms was not measured.
+
+**Allocation on demand.** `StateMemoryTest` counts the growth of a room and of the shared caches. It fell from 36.4 to 28.2 kB a room; `idleRoomsTakeBoundedHeap` needs 14.0 and still fails.
+
+| Change | Saves, kB a room |
+|---|---|
+| Order blocks grow on demand. Their cache is shared, so this saves at most 2 MiB | 5.6 |
+| A `FrontierCache` creates its maps with their first values | 1.5 |
+| A `SizedCache` starts empty | 0.6 |
+| All history orders share the set of dirty summaries | 0.5 |
+
+By an estimate from a histogram by field, about 10 kB of the rest is replication and 9 kB the state graph. So unloading the state and the views would not suffice: the links of an idle room must be unloaded too.
+The resident memory in 3,000 rooms was not measured again.

@@ -27,3 +27,8 @@ The restrictions err toward denial. A waiting redaction hides its target without
 - The waiting messages are not shown, and a user whose join waits must join again. P2 forbids showing an event before its ancestors, and every valid message under that join descends from the gap.
 - A room whose create event exists nowhere cannot be served. The room ID is the hash of that event, which names the creators and the room version, and so is the root of every permission check. A substitute needs a preimage of SHA-256, and serving the room without it breaks P2.
   Its events stay stored for a backup or a late member, and the operator reads them through the admin API, which the damage report names.
+
+## Open
+
+Found by reading `SalvagedEvents`, and not reproduced: if a room's row in the list of rooms is destroyed together with its create event, the rebuild has no room ID. It reports that, and keeps none of the room's events.
+It also drops an event whose sender neither the state table nor a readable member event names.
