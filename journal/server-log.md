@@ -40,9 +40,29 @@ Deletions need records. A version vector for the whole log would avoid them, but
 | A write that changes nothing needs no record | After a restore in a split, the deletion of a lost device and a return to the backup's value were undone at the heal | Until the disk is verified, such writes get records |
 | What a disk wrote follows what it lost | A backup kept that flag, so its older password replaced the operator's later one | A restore clears the flag |
 | Data with a known loss is older than an upgraded store | An earlier release may have served on it for days, and its deactivations were undone | Only a loss that this release stored lowers the rank |
+| All imports of intact stores are alike | After a return to the earlier release and a second upgrade, changed accounts were locked, account data was reverted, and a write after the first import replaced a later suspension | A version names the hash of the imported value that it descends from, and replaces only that one. A disk that has imported an intact store, and lost nothing since, ranks its import above any other |
+| A locked log only hides rows, so only denials must wait | With a backup and a new key, revoked credentials worked beside a reachable replica | Credentials wait for the recovery key. Only a log that was seen during a loss counts: otherwise the thief of a key from before the log could lock out a healthy server's users with one header |
+| A mark fits into every join | A content within 54 bytes of the limit got 413. A larger limit would change the verdicts of released versions | Such a join has no mark, and follows one that has |
+| An import is small enough for one batch | It took 0.7 kB of heap a row | Each index entry shows by its ID which key it belongs to, so the index is converted in place, in restartable batches |
 | All rows are equally urgent | By calculation, one message with 20 local readers causes 13 kB of read markers on the uplink | Markers reach other sites every 10 minutes |
 
+## Uploads
+
+Only the last option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Replicas fetch files with the media protocol | They are not members, and would read them. Encrypted files would need a second set of quotas, comparisons and deletions |
+| Records whose values are read from the file when they are sent | Saves up to 128 MiB of disk, but every reader of the log would have to handle a missing or damaged value |
+| **Chunks as rows of the log** | No new message. The local copy also repairs a damaged file. Every replica holds the same log, so the pace and the metered rule apply where chunks are added |
+
 ## Unavoidable limits
+
+**Uploads beyond the quota.** A server accepts 16 GiB of uploads, and what a peer stores for it must be bounded. Only the size of the bound is a choice.
+The alternative is to refuse uploads that have no copy, and so all uploads in a split. The status counts such files.
+
+**A revocation between a backup and the first upgrade, after a return to that backup.** The first import has password A, and the second B. Either the backup had A and the user chose B after the return,
+or it had B and the user chose A before the first upgrade. The earlier release records neither, so both runs have the same rows. B stays, because the server accepted it until the second upgrade, which therefore revives nothing.
 
 **Two stores of an earlier release.** Format 5 stored a password or a suspension without any order. Take a backup with state A and data with state B.
 In one run the operator changed A to B after the backup. In the other, B was changed to A, the backup was taken, and that release then restored an older backup and ran on.

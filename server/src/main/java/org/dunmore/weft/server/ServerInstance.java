@@ -211,6 +211,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer,
                 newDriver.getCounters(),
                 clientApi,
+                mediaApi,
                 clientServer,
                 node.startEraser(clientApi::getView, federation.erasureQuarantine())));
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());

@@ -59,9 +59,16 @@ public final class LogCipher {
         return secret;
     }
 
-    /** A chunk's ID starts with its position in the room, so that an interrupted transfer leaves a prefix of each room. */
+    /**
+     * A chunk's ID starts with its position in the room, so that an interrupted transfer leaves a prefix of each room.
+     * The chunks of an upload are adjacent, so that it leaves whole files.
+     */
     RecordId computeRecordId(byte[] key) {
         ByteReader hash = new ByteReader(idMac.doFinal(key));
+        if (Table.UPLOAD_CHUNKS.containsKey(key)) {
+            long uploadHash = ByteReader.getLong(idMac.doFinal(Arrays.copyOf(key, key.length - Integer.BYTES)), 0);
+            return new RecordId(RecordId.FIRST_UPLOAD_CHUNK.high() | (uploadHash >>> 9), hash.readLong());
+        }
         long high = Table.ROOM_CHUNKS.containsKey(key)
                 ? RecordId.FIRST_CHUNK.high() | ((long) Table.getKeyPart(key, 0) << 24) | (hash.readLong() >>> 40)
                 : hash.readLong() >>> 8;

@@ -58,7 +58,7 @@ public final class LogInbox {
     }
 
     private static void addRecord(KeyValueStore target, LogRecord record) {
-        boolean isChunk = Table.ROOM_CHUNKS.containsKey(record.key());
+        boolean isChunk = LogRecord.isChunk(record.key());
         if (!isChunk || target.get(record.key()) == null) {
             byte[] encoded = record.encodeRecord();
             target.put(

@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.serverlog;
 
+import org.dunmore.weft.core.store.Table;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -26,6 +27,11 @@ public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value)
                 reader.readSizedBytes(MAX_ROW_BYTES, "key length"),
                 RowVersion.read(reader),
                 reader.readBoolean() ? reader.readSizedBytes(MAX_ROW_BYTES, "value length") : null);
+    }
+
+    /** A chunk's key determines its content, and the return of a deleted chunk is harmless, so chunks need no versions. */
+    public static boolean isChunk(byte[] key) {
+        return Table.ROOM_CHUNKS.containsKey(key) || Table.UPLOAD_CHUNKS.containsKey(key);
     }
 
     /** Returns false for a row of a table that only another release replicates. */

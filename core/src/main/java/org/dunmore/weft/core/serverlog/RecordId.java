@@ -6,7 +6,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 
 /**
  * The name of a row on a replica: a keyed hash of the row's key. IDs give the order of transfer, in which room chunks follow
- * all other rows.
+ * the rows, and the chunks of uploads come last.
  */
 public record RecordId(long high, long low) implements Comparable<RecordId> {
     public static final int BYTES = 16;
@@ -15,6 +15,8 @@ public record RecordId(long high, long low) implements Comparable<RecordId> {
     public static final RecordId HEADER = new RecordId(0, 0);
 
     public static final RecordId FIRST_CHUNK = new RecordId(1L << 56, 0);
+
+    public static final RecordId FIRST_UPLOAD_CHUNK = new RecordId(3L << 55, 0);
 
     /** Exceeds the ID of every record. */
     public static final RecordId END = new RecordId(2L << 56, 0);

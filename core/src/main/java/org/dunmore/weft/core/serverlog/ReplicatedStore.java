@@ -33,7 +33,7 @@ public final class ReplicatedStore implements KeyValueStore {
 
     /** Each write to these tables is a user's or an operator's decision, even if this disk already has its result. */
     private static final Set<Table> DECISION_TABLES =
-            EnumSet.of(Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS);
+            EnumSet.of(Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS, Table.UPLOAD_HEADERS);
 
     /** The tables in which an earlier release deleted rows at a user's or an operator's request. */
     private static final Set<Table> DELETABLE_TABLES = EnumSet.of(
@@ -107,6 +107,11 @@ public final class ReplicatedStore implements KeyValueStore {
     /** Replaces the default for {@code table}, which is {@link Conflict#preferred}. */
     public void setResolver(Table table, Conflict.Resolver resolver) {
         resolvers.put(table, resolver);
+    }
+
+    /** Returns whether the log has any version of the row {@code key}, without reading its value. */
+    public boolean hasRecord(byte[] key) {
+        return index.findEntry(key) != null;
     }
 
     /** Returns whether the log records a deletion of the row {@code key}, as opposed to knowing nothing of it. */
@@ -278,16 +283,16 @@ public final class ReplicatedStore implements KeyValueStore {
 
     private void writeRow(byte[] key, byte @Nullable [] value) {
         RowVersion withheldVersion = withheldRows.removeRow(key);
-        if (withheldVersion == null
-                && Arrays.equals(store.get(key), value)
-                && !(DECISION_TABLES.contains(findReplicatedTable(key)) && mayLackRows.getAsBoolean())) {
-            return;
-        }
-        // A chunk's key covers its content, and the return of a deleted chunk is harmless, so chunks need no versions.
-        boolean isChunk = Table.ROOM_CHUNKS.containsKey(key);
+        boolean isChunk = LogRecord.isChunk(key);
         if (isChunk && value == null) {
             store.delete(key);
-            index.removeEntry(key);
+            if (hasRecord(key)) {
+                index.removeEntry(key);
+            }
+            return;
+        }
+        if (withheldVersion == null && Arrays.equals(store.get(key), value)
+                && !(DECISION_TABLES.contains(findReplicatedTable(key)) && mayLackRows.getAsBoolean())) {
             return;
         }
         LogIndex.Entry entry = index.findEntry(key);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.media;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ public final class MediaService {
 
     private final Alarm deletionAlarm;
     private Predicate<MediaId> mayLackCitations = _ -> false;
+    private Consumer<MediaId> citationListener = _ -> {};
 
     /** {@code packetRoundTrips} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed one. */
     public MediaService(
@@ -142,6 +144,18 @@ public final class MediaService {
         mayLackCitations = check;
     }
 
+    /** Sets the callback for an event in which a file's uploader cites it. It runs during the append. */
+    public void setCitationListener(Consumer<MediaId> listener) {
+        citationListener = listener;
+    }
+
+    /** Returns whether a room to which no other server is joined cites the file. */
+    public boolean isCitedInSingleServerRoom(MediaId id) {
+        return index.streamRooms(id)
+                .anyMatch(room -> room.getServers().getJoinedServers().stream()
+                        .allMatch(context.node().getServerName()::equals));
+    }
+
     /** Returns whether an event that is not erased gives a right to the file. */
     public boolean isCited(MediaId id) {
         return index.hasVerifiedCitation(id);
@@ -198,7 +212,9 @@ public final class MediaService {
             }
             boolean isUploader = event.getSender().equals(context.files().findUploader(id));
             index.putCitation(citation, isUploader);
-            if (!isUploader) {
+            if (isUploader) {
+                citationListener.accept(id);
+            } else {
                 forwardVerifier.enqueueCitation(citation);
             }
         }

@@ -86,6 +86,7 @@ final class Replica {
     private boolean heldLogAtFirstContact;
     private boolean rowsMerged;
     private boolean chunksMerged;
+    private boolean uploadsMerged;
     private long transferBalance;
     private long nextWriteMillis = Scheduler.DISTANT_PAST;
     private long pausedUntilMillis = Scheduler.DISTANT_PAST;
@@ -151,9 +152,17 @@ final class Replica {
         return heldLogAtFirstContact && (includesChunks ? chunksMerged : rowsMerged);
     }
 
-    /** Returns whether the first merge in this run is incomplete: that of the rows, or with {@code includesChunks} of everything. */
+    /** Returns whether the first merge in this run is incomplete: that of the rows, or with {@code includesChunks} of the rooms too. */
     boolean isReturning(boolean includesChunks) {
         return heldLogAtFirstContact && !hasReturned(includesChunks) && scheduler.getNow() >= pausedUntilMillis;
+    }
+
+    boolean isReturningUploads() {
+        return heldLogAtFirstContact && !uploadsMerged && peer.isConnected() && !hasFailed();
+    }
+
+    boolean usesMeteredLink() {
+        return peer.isShared() && (context.settings().metered() || peer.isMetered());
     }
 
     boolean hasUnfetchedRecords() {
@@ -223,7 +232,8 @@ final class Replica {
         }
         if (firstContactMillis != Scheduler.NEVER) {
             rowsMerged |= isMergedUpTo(RecordId.FIRST_CHUNK);
-            chunksMerged |= isMergedUpTo(RecordId.END);
+            chunksMerged |= isMergedUpTo(RecordId.FIRST_UPLOAD_CHUNK);
+            uploadsMerged |= isMergedUpTo(RecordId.END);
         }
         syncedMillis = isSynced() ? now : syncedMillis;
         waitingSinceMillis = hasWork() ? Math.min(waitingSinceMillis, now) : Scheduler.NEVER;
@@ -432,7 +442,7 @@ final class Replica {
         if (!peer.isShared()) {
             return SITE_WRITE_INTERVAL_MILLIS;
         }
-        return (context.settings().metered() || peer.isMetered())
+        return usesMeteredLink()
                 ? METERED_WRITE_INTERVAL_MILLIS
                 : REMOTE_WRITE_INTERVAL_MILLIS;
     }

@@ -69,6 +69,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final ReplicaSelector selector;
     private final LockedLogs lockedLogs;
     private final RoomArchive archive;
+    private final UploadBudget uploadBudget;
     private final Replica.Owner replicaOwner = new ReplicaOwner();
     private final Alarm alarm;
     private final long startMillis;
@@ -97,6 +98,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
         lockedLogs = new LockedLogs(context);
         archive = new RoomArchive(context, peers::isStorageAvailable, replicator, this::detectReturnedEvents);
+        uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
         alarm = new Alarm(scheduler, this::advanceLog);
         deferralAlarm = new Alarm(scheduler, this::releaseDeferredChanges);
@@ -125,6 +127,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     public LockedLogs getLockedLogs() {
         return lockedLogs;
+    }
+
+    public UploadBudget getUploadBudget() {
+        return uploadBudget;
     }
 
     public ServerLogStatus getStatus() {
@@ -336,7 +342,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             }
         }
         updateRoster();
-        lockedLogs.reviewLogs(now - startMillis, recovery.isLossSuspected(), isVerified() && recoveredRooms);
+        lockedLogs.reviewLogs(now - startMillis, recovery.isLossSuspected(), isVerified() && recoveredRooms && !uploadBudget.areUploadsReturning());
         alarm.wakeAfter(busy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
     }
 
@@ -401,7 +407,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             }
             firstDeliveryMillis = Math.min(firstDeliveryMillis, scheduler.getNow());
             // A chunk may be one that this server has deleted. Its import shows whether events were lost.
-            if (!Table.ROOM_CHUNKS.containsKey(record.key()) && !recovery.isLossSuspected()) {
+            if (!LogRecord.isChunk(record.key()) && !recovery.isLossSuspected()) {
                 recovery.suspectLoss();
             }
             return true;

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.admin;
 
+import org.dunmore.weft.server.media.MediaApi;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.server.ServerContext;
@@ -20,6 +21,7 @@ public record AdminContext(
         GroupCommitter committer,
         TransportCounters transport,
         ClientApi clientApi,
+        MediaApi mediaApi,
         HttpServer clientServer,
         Eraser eraser) {
     long measureMediaFreeBytes() {

@@ -103,6 +103,10 @@ final class Metrics {
                         .mapToLong(Integer::longValue)
                         .sum());
         addGauge(
+                "server_log_unarchived_uploads",
+                "Uploads of single-server rooms that the log lacks",
+                log.unarchivedUploads());
+        addGauge(
                 "server_log_replicas",
                 "Responding servers that store this server's log",
                 log.listRespondingReplicas().size());

@@ -14,6 +14,7 @@ public record ServerLogReport(
         long byteCount,
         Map<String, Integer> uncopiedRecords,
         int unarchivedRooms,
+        int unarchivedUploads,
         List<ReplicaRow> replicas,
         boolean hasRecoveryKey,
         List<Integer> lockedGenerations,
@@ -38,6 +39,7 @@ public record ServerLogReport(
                 status.byteCount(),
                 uncopiedRecords,
                 status.unarchivedRoomCount(),
+                context.mediaApi().getUnarchivedUploadCount(),
                 status.replicas().stream()
                         .map(replica -> new ReplicaRow(
                                 replica.serverName(),
@@ -81,6 +83,10 @@ public record ServerLogReport(
         if (unarchivedRooms > 0) {
             problems.add("The server log is full, so only this disk holds the latest events of " + unarchivedRooms
                     + " rooms. Run \"weft backup\" regularly.");
+        }
+        if (unarchivedUploads > 0) {
+            problems.add(unarchivedUploads + " uploads of rooms without another server have no copy in the server log."
+                    + " If that lasts, the log is full or has no unmetered replica: run \"weft backup\" regularly.");
         }
         if (!hasRecoveryKey) {
             problems.add(

@@ -40,6 +40,7 @@ public final class MediaApi implements AutoCloseable {
     private final MediaStore store;
     private final MediaService service;
     private final Uploads uploads;
+    private final UploadArchiver archiver;
     private final Thumbnails thumbnails;
 
     public MediaApi(
@@ -70,6 +71,13 @@ public final class MediaApi implements AutoCloseable {
         expiry.adoptUnlistedUploads(directory);
         expiry.scheduleSweep();
         new UploadScrubber(context.eventLoop(), ledger, directory, store, service, scrubWorker).scheduleFirstPass();
+        archiver = new UploadArchiver(context, node.getServerLog().getUploadBudget(), ledger, store, service);
+        archiver.startArchiving();
+    }
+
+    /** Returns the number of uploads of single-server rooms that the server log does not hold in full. */
+    public int getUnarchivedUploadCount() {
+        return archiver.getUnarchivedCount();
     }
 
     public void addRoutes(SessionRouter routes) {
@@ -146,7 +154,10 @@ public final class MediaApi implements AutoCloseable {
 
     private CompletableFuture<MediaManifest> openFile(Request request, Session session, MediaId id) {
         int timeoutMillis = request.getQueryInteger("timeout_ms", DEFAULT_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
-        return service.openFile(id, session.userId(), timeoutMillis)
+        long deadlineMillis = context.time().getMonotonicMillis() + timeoutMillis;
+        return archiver.awaitReturn(id, timeoutMillis)
+                .thenCompose(_ -> service.openFile(
+                        id, session.userId(), Math.max(0, deadlineMillis - context.time().getMonotonicMillis())))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof MediaTooLargeException cause
                                 ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))

@@ -306,8 +306,6 @@ final class MediaStore implements MediaFiles {
     private boolean tryChargeForward(MediaId id, String userId, long chargedBytes) {
         boolean hasQuota = ledger.hasQuota(userId, chargedBytes);
         if (hasQuota) {
-            // A forward whose entry was lost has one with UNKNOWN_UPLOADER.
-            ledger.removeEntry(id);
             ledger.addEntry(new UploadLedger.Entry(id, userId, chargedBytes, 0, 0, true));
         }
         return hasQuota;

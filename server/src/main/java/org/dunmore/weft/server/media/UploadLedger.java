@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.media;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -40,6 +41,27 @@ final class UploadLedger {
         Entry(MediaId id, String userId, long chargedBytes, long uploadedMillis, int uncitedSweepCount) {
             this(id, userId, chargedBytes, uploadedMillis, uncitedSweepCount, false);
         }
+
+        /** Reads to the end of {@code reader}. */
+        static Entry readEntry(MediaId id, ByteReader reader) {
+            return new Entry(
+                    id,
+                    reader.readTrustedString(),
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.getRemaining() == 0 ? 0 : reader.readVarint(),
+                    reader.getRemaining() > 0 && reader.readBoolean());
+        }
+
+        byte[] encodeEntry() {
+            return new ByteWriter()
+                    .writeString(userId)
+                    .writeLong(chargedBytes)
+                    .writeLong(uploadedMillis)
+                    .writeVarint(uncitedSweepCount)
+                    .writeBoolean(isForward)
+                    .toByteArray();
+        }
     }
 
     private final KeyValueStore store;
@@ -48,9 +70,16 @@ final class UploadLedger {
     /** The bytes of unfinished uploads. */
     private final Map<String, Long> reservedBytesByAccount = new HashMap<>();
 
+    private Consumer<MediaId> changeListener = _ -> {};
+
     UploadLedger(KeyValueStore store, MediaConfig config) {
         this.store = store;
         this.config = config;
+    }
+
+    /** Sets the callback for each entry that is added or removed. */
+    void setChangeListener(Consumer<MediaId> listener) {
+        changeListener = listener;
     }
 
     /** Throws {@link MatrixException} if {@code byteCount} more bytes would exceed a quota. */
@@ -77,9 +106,15 @@ final class UploadLedger {
         }
     }
 
+    /** Replaces any entry with the same ID. */
     void addEntry(Entry entry) {
+        Entry replaced = findEntry(entry.id);
+        if (replaced != null) {
+            addUsage(replaced.userId, -replaced.chargedBytes);
+        }
         storeEntry(entry);
         addUsage(entry.userId, entry.chargedBytes);
+        changeListener.accept(entry.id);
     }
 
     void countUncitedSweep(Entry entry) {
@@ -93,15 +128,7 @@ final class UploadLedger {
     }
 
     private void storeEntry(Entry entry) {
-        store.put(
-                createEntryKey(entry.id),
-                new ByteWriter()
-                        .writeString(entry.userId)
-                        .writeLong(entry.chargedBytes)
-                        .writeLong(entry.uploadedMillis)
-                        .writeVarint(entry.uncitedSweepCount)
-                        .writeBoolean(entry.isForward)
-                        .toByteArray());
+        store.put(createEntryKey(entry.id), entry.encodeEntry());
     }
 
     void removeEntry(MediaId id) {
@@ -109,23 +136,14 @@ final class UploadLedger {
         if (entry != null) {
             store.delete(createEntryKey(id));
             addUsage(entry.userId, -entry.chargedBytes);
+            changeListener.accept(id);
         }
     }
 
     @Nullable
     Entry findEntry(MediaId id) {
         byte[] value = store.get(createEntryKey(id));
-        if (value == null) {
-            return null;
-        }
-        ByteReader reader = new ByteReader(value);
-        return new Entry(
-                id,
-                reader.readTrustedString(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.getRemaining() == 0 ? 0 : reader.readVarint(),
-                reader.getRemaining() > 0 && reader.readBoolean());
+        return value == null ? null : Entry.readEntry(id, new ByteReader(value));
     }
 
     /** Returns up to {@code maxCount} entries that follow {@code previousId}, or the first ones if it is null. */

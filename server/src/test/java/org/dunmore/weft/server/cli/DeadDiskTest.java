@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.cli;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -98,6 +99,61 @@ class DeadDiskTest extends FederationFixture {
     }
 
     @Test
+    void uploadsReturnAfterAWipeAndErasedOnesDoNot() throws Exception {
+        Map<String, byte[]> contentsByUri = new HashMap<>();
+        for (int length : List.of(0, 1000, 256 << 10, 600_000)) {
+            byte[] content = MediaTest.createContent(length);
+            contentsByUri.put(sendFile(content), content);
+        }
+        String erasedUri = MediaTest.uploadFile(alice, MediaTest.createContent(200_000));
+        String eventId = MediaTest.citeFile(alice, roomId, erasedUri);
+        assertThat(runOn("north", "doctor")).contains("5 uploads of rooms without another server");
+        addReplica();
+        awaitUnarchivedUploads(0);
+        awaitReplication();
+        long hostedBytes = getHostedBytes();
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+        waitUntil(() -> getHostedBytes() < hostedBytes - 190_000);
+
+        wipeDisk();
+        federation.startServer("north");
+
+        JsonClient carol = federation.registerUser("north", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        for (Map.Entry<String, byte[]> file : contentsByUri.entrySet()) {
+            assertThat(MediaTest.downloadFile(carol, file.getKey()).body()).isEqualTo(file.getValue());
+        }
+        assertThat(MediaTest.downloadFile(alice, erasedUri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void uploadBeyondTheQuotaIsReportedAndDelaysNoOther() throws Exception {
+        restartWithSettings("north", "[media]", "max_file_mib = 128");
+        sendFile(new byte[128 << 20]);
+        sendFile(MediaTest.createContent(100_000));
+
+        addReplica();
+
+        awaitUnarchivedUploads(1);
+        awaitReplication();
+        assertThat(getHostedBytes()).isBetween(100_000L, 150_000L);
+    }
+
+    @Test
+    void uploadsLeaveALogThatCrossesAMeteredLink() throws Exception {
+        byte[] content = MediaTest.createContent(100_000);
+        String uri = sendFile(content);
+        addReplica();
+        awaitUnarchivedUploads(0);
+
+        restartWithSettings("south", "[federation]", "site = \"hub\"");
+        restartWithSettings("north", "[federation]", "site = \"camp\"\nmetered = true");
+
+        awaitUnarchivedUploads(1);
+        assertThat(MediaTest.downloadFile(alice, uri).body()).isEqualTo(content);
+    }
+
+    @Test
     void discardedLogNoLongerDelaysAnswers() throws Exception {
         addReplica();
         loseDiskAndKey();
@@ -139,6 +195,30 @@ class DeadDiskTest extends FederationFixture {
         awaitReplication();
 
         assertThat(alice.get(ACCOUNT_DATA_PATH).has("lost")).isFalse();
+    }
+
+    private void restartWithSettings(String serverName, String table, String settings) throws IOException {
+        federation.stopServer(serverName);
+        federation.editConfig(serverName, table, table + "\n" + settings);
+        federation.startServer(serverName);
+    }
+
+    private String sendFile(byte[] content) throws Exception {
+        String uri = MediaTest.uploadFile(alice, content);
+        MediaTest.citeFile(alice, roomId, uri);
+        return uri;
+    }
+
+    private void awaitUnarchivedUploads(int expectedCount) throws InterruptedException {
+        waitUntil(() -> getLogStatus("north").get("unarchived_uploads").intValue() == expectedCount);
+    }
+
+    private long getHostedBytes() {
+        return getLogStatus("south").at("/hosted_bytes/north").longValue();
+    }
+
+    private JsonNode getLogStatus(String serverName) {
+        return federation.createAdminClient(serverName).get("/status").get("server_log");
     }
 
     private void setPassword(String path, String username, String password) {
@@ -199,10 +279,7 @@ class DeadDiskTest extends FederationFixture {
     }
 
     private void awaitReplication() throws InterruptedException {
-        waitUntil(() -> federation
-                .createAdminClient("north")
-                .get("/status")
-                .at("/server_log/replicas/0/current")
+        waitUntil(() -> getLogStatus("north").at("/replicas/0/current")
                 .asBoolean(false));
     }
 
