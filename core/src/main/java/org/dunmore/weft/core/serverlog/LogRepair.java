@@ -80,12 +80,12 @@ public final class LogRepair {
         for (byte[] entryKey : entryKeys) {
             LogIndex.Entry entry = LogIndex.readEntry(store, entryKey);
             unindexedKeys.remove(entry.key());
-            if (!Table.ROOM_CHUNKS.containsKey(entry.key())) {
+            if (!LogRecord.isChunk(entry.key())) {
                 repairIndexedRow(entryKey, entry);
                 store.commitWritesIfLarge();
             }
         }
-        unindexedKeys.removeIf(Table.ROOM_CHUNKS::containsKey);
+        unindexedKeys.removeIf(LogRecord::isChunk);
         boolean hasIndex = !entryKeys.isEmpty() || LogImport.findLogId(store) != null;
         for (byte[] key : unindexedKeys) {
             if (isUncertain.test(key)) {

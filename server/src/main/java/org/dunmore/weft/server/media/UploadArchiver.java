@@ -33,6 +33,7 @@ final class UploadArchiver {
     private final MediaStore files;
     private final MediaService service;
     private int unarchivedCount;
+    private long stepDelayMillis = IDLE_INTERVAL_MILLIS;
 
     // The cursors of the copy and of the eviction.
     private @Nullable MediaId copiedId;
@@ -123,9 +124,10 @@ final class UploadArchiver {
     }
 
     private void runStep() {
-        var _ = startStep()
-                .whenComplete((progressed, _) -> scheduleTask(
-                        this::runStep, Boolean.TRUE.equals(progressed) ? 1 : IDLE_INTERVAL_MILLIS));
+        var _ = startStep().whenComplete((progressed, _) -> {
+            stepDelayMillis = Boolean.TRUE.equals(progressed) ? 1 : Math.min(2 * stepDelayMillis, IDLE_INTERVAL_MILLIS);
+            scheduleTask(this::runStep, stepDelayMillis);
+        });
     }
 
     /** Completes with whether the step has made progress. */
