@@ -56,6 +56,9 @@ Only the last option was built.
 | Records whose values are read from the file when they are sent | Saves up to 128 MiB of disk, but every reader of the log would have to handle a missing or damaged value |
 | **Chunks as rows of the log** | No new message. The local copy also repairs a damaged file. Every replica holds the same log, so the pace and the metered rule apply where chunks are added |
 
+With three servers of one site on a loaded machine, one run copied 61 files of 41 MB in 32 s. After a wipe, all were downloaded 5.9 s after the start.
+The slowest send during the erasure of a 30 MiB file took 139 ms. The first version checked its window once a second, and reached only 0.26 MB/s.
+
 ## Unavoidable limits
 
 **Uploads beyond the quota.** A server accepts 16 GiB of uploads, and what a peer stores for it must be bounded. Only the size of the bound is a choice.

@@ -1,10 +1,10 @@
 package org.dunmore.weft.core.serverlog;
 
-import org.dunmore.weft.core.store.Table;
 import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**

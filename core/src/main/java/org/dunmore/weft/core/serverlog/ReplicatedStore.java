@@ -32,8 +32,8 @@ public final class ReplicatedStore implements KeyValueStore {
             .toList();
 
     /** Each write to these tables is a user's or an operator's decision, even if this disk already has its result. */
-    private static final Set<Table> DECISION_TABLES =
-            EnumSet.of(Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS, Table.UPLOAD_HEADERS);
+    private static final Set<Table> DECISION_TABLES = EnumSet.of(
+            Table.DEVICES, Table.REGISTRATION_TOKENS, Table.ACCOUNT_DATA, Table.PUBLISHED_ROOMS, Table.UPLOAD_HEADERS);
 
     /** The tables in which an earlier release deleted rows at a user's or an operator's request. */
     private static final Set<Table> DELETABLE_TABLES = EnumSet.of(
@@ -291,7 +291,8 @@ public final class ReplicatedStore implements KeyValueStore {
             }
             return;
         }
-        if (withheldVersion == null && Arrays.equals(store.get(key), value)
+        if (withheldVersion == null
+                && Arrays.equals(store.get(key), value)
                 && !(DECISION_TABLES.contains(findReplicatedTable(key)) && mayLackRows.getAsBoolean())) {
             return;
         }

@@ -442,9 +442,7 @@ final class Replica {
         if (!peer.isShared()) {
             return SITE_WRITE_INTERVAL_MILLIS;
         }
-        return usesMeteredLink()
-                ? METERED_WRITE_INTERVAL_MILLIS
-                : REMOTE_WRITE_INTERVAL_MILLIS;
+        return usesMeteredLink() ? METERED_WRITE_INTERVAL_MILLIS : REMOTE_WRITE_INTERVAL_MILLIS;
     }
 
     private boolean isMergedUpTo(RecordId endId) {

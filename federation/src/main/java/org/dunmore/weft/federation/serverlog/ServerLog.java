@@ -342,7 +342,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             }
         }
         updateRoster();
-        lockedLogs.reviewLogs(now - startMillis, recovery.isLossSuspected(), isVerified() && recoveredRooms && !uploadBudget.areUploadsReturning());
+        lockedLogs.reviewLogs(
+                now - startMillis,
+                recovery.isLossSuspected(),
+                isVerified() && recoveredRooms && !uploadBudget.areUploadsReturning());
         alarm.wakeAfter(busy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
     }
 

@@ -15,11 +15,13 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.serverlog.ServerLogStatus;
+import org.dunmore.weft.federation.serverlog.UploadBudget;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -318,6 +320,45 @@ class ServerLogTest {
         sendMessage(roomId);
         simulation.runFor(2000);
         assertThat(owner.getLog().getStatus().unarchivedRoomCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"127, true, false", "159, false, false", "161, false, true"})
+    void uploadsYieldBeforeTheLogIsFull(int mebibytes, boolean hasSpace, boolean requiresEviction) {
+        server.start();
+
+        owner.putRows(0, 16 * mebibytes, "x".repeat(64 << 10));
+
+        assertThat(owner.getLog().getUploadBudget().hasSpace(100_000)).isEqualTo(hasSpace);
+        assertThat(owner.getLog().getUploadBudget().requiresEviction()).isEqualTo(requiresEviction);
+    }
+
+    @Test
+    void uploadsOverAThinLinkKeepOneWindowAndLeaveRoomForMessages() {
+        simulation.getNetwork().addLink(List.of(server), others, 256_000, 600, 0);
+        startServers();
+        SimulatedServer member = owner.listHolders().getFirst();
+        RoomId roomId = simulation.createRoom(List.of(server, member));
+        UploadBudget budget = owner.getLog().getUploadBudget();
+        int[] chunkCount = {0};
+        for (int step = 0; step < 40; step++) {
+            server.getProcess().runTask(() -> {
+                while (budget.mayAppend()) {
+                    server.getNode()
+                            .getReplicatedStore()
+                            .put(Table.UPLOAD_CHUNKS.createKey(chunkCount[0]++), new byte[16 << 10]);
+                    budget.recordAppend(16 << 10);
+                }
+            });
+            simulation.runFor(2000);
+            EventId eventId = sendMessage(roomId);
+            simulation.runUntil(() -> member.hasEvent(roomId, eventId), 2500, () -> "the message waits behind uploads");
+            assertThat(owner.getLog().getStatus().uncopiedCounts().getOrDefault(Table.UPLOAD_CHUNKS, 0))
+                    .isLessThanOrEqualTo(16);
+        }
+
+        // A window of 16 chunks takes 8 s of the link for each replica.
+        assertThat(chunkCount[0]).isGreaterThanOrEqualTo(3 * 16);
     }
 
     @Test

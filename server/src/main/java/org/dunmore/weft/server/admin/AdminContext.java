@@ -1,12 +1,12 @@
 package org.dunmore.weft.server.admin;
 
-import org.dunmore.weft.server.media.MediaApi;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.client.ClientApi;
 import org.dunmore.weft.server.http.HttpServer;
+import org.dunmore.weft.server.media.MediaApi;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;

@@ -157,7 +157,9 @@ public final class MediaApi implements AutoCloseable {
         long deadlineMillis = context.time().getMonotonicMillis() + timeoutMillis;
         return archiver.awaitReturn(id, timeoutMillis)
                 .thenCompose(_ -> service.openFile(
-                        id, session.userId(), Math.max(0, deadlineMillis - context.time().getMonotonicMillis())))
+                        id,
+                        session.userId(),
+                        Math.max(0, deadlineMillis - context.time().getMonotonicMillis())))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof MediaTooLargeException cause
                                 ? MatrixException.createTooLargeError(String.valueOf(cause.getMessage()))

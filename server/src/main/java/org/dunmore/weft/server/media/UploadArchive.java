@@ -2,7 +2,6 @@ package org.dunmore.weft.server.media;
 
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -10,6 +9,7 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
+import org.jspecify.annotations.Nullable;
 
 /** The copies of uploads in the server log. Each has a header, with its manifest and ledger entry, and chunks of its content. */
 record UploadArchive(ReplicatedStore store) {
@@ -107,6 +107,10 @@ record UploadArchive(ReplicatedStore store) {
     }
 
     private static byte[] createChunkKey(MediaId id, int offset) {
-        return Table.UPLOAD_CHUNKS.startKey().writeBytes(id.toBytes()).writeInt(offset).toByteArray();
+        return Table.UPLOAD_CHUNKS
+                .startKey()
+                .writeBytes(id.toBytes())
+                .writeInt(offset)
+                .toByteArray();
     }
 }

@@ -1,18 +1,19 @@
 package org.dunmore.weft.server.media;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.media.MediaManifest;
-import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.serverlog.UploadBudget;
+import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the uploads of single-server rooms in the {@link UploadArchive}, as far as the {@link UploadBudget} permits. The others
@@ -50,7 +51,8 @@ final class UploadArchiver {
         store = context.gateway().getReplicatedStore();
         archive = new UploadArchive(store);
         restorer = new UploadRestorer(archive, files);
-        unarchivedCount = Math.toIntExact(store.streamKeys(Table.UNARCHIVED_UPLOADS.createKey()).count());
+        unarchivedCount = Math.toIntExact(
+                store.streamKeys(Table.UNARCHIVED_UPLOADS.createKey()).count());
     }
 
     /** Call it before any record can return. */
@@ -81,12 +83,14 @@ final class UploadArchiver {
         if (archive.findHeader(id) == null) {
             return completedFuture(null);
         }
-        return files.findManifest(id).thenCompose(stored -> stored.isPresent()
-                ? completedFuture(true)
-                : context.gateway()
-                        .getRecovery()
-                        .awaitCondition(() -> !isUnarchived(id) || !budget.areUploadsReturning(), timeoutMillis)
-                        .thenComposeAsync(_ -> restorer.restoreIfMissing(id).thenApply(_ -> true), context.eventLoop()));
+        return files.findManifest(id)
+                .thenCompose(stored -> stored.isPresent()
+                        ? completedFuture(true)
+                        : context.gateway()
+                                .getRecovery()
+                                .awaitCondition(() -> !isUnarchived(id) || !budget.areUploadsReturning(), timeoutMillis)
+                                .thenComposeAsync(
+                                        _ -> restorer.restoreIfMissing(id).thenApply(_ -> true), context.eventLoop()));
     }
 
     /** A header returns before its chunks, so a chunk without one is obsolete. */
@@ -140,7 +144,8 @@ final class UploadArchiver {
             for (int index = 0; index < Math.min(SLICE_ENTRY_COUNT, unarchivedCount + 2); index++) {
                 MediaId id = copiedId;
                 UploadLedger.Entry entry = id != null && isUnarchived(id) ? ledger.findEntry(id) : null;
-                if (entry != null && (budget.hasSpace(entry.chargedBytes()) || archive.findHeader(entry.id()) != null)) {
+                if (entry != null
+                        && (budget.hasSpace(entry.chargedBytes()) || archive.findHeader(entry.id()) != null)) {
                     return copyBlock(entry);
                 }
                 if (id != null && entry == null) {

@@ -1,10 +1,11 @@
 package org.dunmore.weft.server.media;
 
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 

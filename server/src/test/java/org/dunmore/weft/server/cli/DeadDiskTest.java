@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.cli;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
@@ -279,8 +279,7 @@ class DeadDiskTest extends FederationFixture {
     }
 
     private void awaitReplication() throws InterruptedException {
-        waitUntil(() -> getLogStatus("north").at("/replicas/0/current")
-                .asBoolean(false));
+        waitUntil(() -> getLogStatus("north").at("/replicas/0/current").asBoolean(false));
     }
 
     private void wipeDisk() throws IOException {
