@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.fanout;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.dunmore.weft.federation.fetch.GapSize;
+import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;

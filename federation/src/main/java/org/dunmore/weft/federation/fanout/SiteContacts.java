@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.fetch.GapSize;
+import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;

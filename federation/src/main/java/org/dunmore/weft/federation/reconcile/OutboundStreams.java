@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.dunmore.weft.federation.admission.ServingGuard;
-import org.dunmore.weft.federation.fetch.FetchScheduler;
+import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 

@@ -11,7 +11,7 @@ import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.fetch.FetchTarget;
+import org.dunmore.weft.federation.catchup.FetchTarget;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.ChainLength;
 

@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.collection.SizedCache;
-import org.dunmore.weft.federation.fetch.TrialBudget;
+import org.dunmore.weft.federation.catchup.TrialBudget;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;

@@ -7,8 +7,8 @@ import java.util.HashSet;
 import java.util.Set;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.PackImport;
-import org.dunmore.weft.federation.fetch.DuplicateMeter;
-import org.dunmore.weft.federation.fetch.RateComparison;
+import org.dunmore.weft.federation.catchup.DuplicateMeter;
+import org.dunmore.weft.federation.catchup.RateComparison;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 

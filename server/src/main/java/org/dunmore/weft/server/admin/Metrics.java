@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.Node;
-import org.dunmore.weft.federation.fetch.SourceStatus;
+import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.server.http.Response;

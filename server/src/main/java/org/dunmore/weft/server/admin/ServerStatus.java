@@ -12,7 +12,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.fetch.SourceStatus;
+import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;

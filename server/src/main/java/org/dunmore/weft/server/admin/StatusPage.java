@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.fetch.SourceStatus;
+import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
 import org.dunmore.weft.server.http.Response;

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.fetch;
+package org.dunmore.weft.federation.catchup;
 
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;

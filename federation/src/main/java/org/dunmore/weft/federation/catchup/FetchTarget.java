@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.fetch;
+package org.dunmore.weft.federation.catchup;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;

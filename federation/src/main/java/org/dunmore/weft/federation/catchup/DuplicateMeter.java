@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.fetch;
+package org.dunmore.weft.federation.catchup;
 
 /** Decides whether a stream has lost to another source of the same events. */
 public final class DuplicateMeter {

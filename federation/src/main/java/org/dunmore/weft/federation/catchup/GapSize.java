@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.fetch;
+package org.dunmore.weft.federation.catchup;
 
 import org.dunmore.weft.core.graph.Room;
 

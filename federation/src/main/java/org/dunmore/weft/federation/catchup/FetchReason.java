@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.fetch;
+package org.dunmore.weft.federation.catchup;
 
 /** Why a server takes a room's events from a peer. */
 public enum FetchReason {
