@@ -199,11 +199,7 @@ class CatchUpTest {
     void inviteFromBeforeTheStartCausesNoDenialWhateverTheClock(long clockStepMillis) {
         alice.post("/rooms/" + roomId + "/invite", "{'user_id':'%s'}".formatted(bob.id))
                 .assertOk();
-        server.nowMillis -= clockStepMillis;
-        server.restartServer();
-        recovery.authoredPositions.clear();
-        recovery.lacksEvents = true;
-        server.nowMillis += clockStepMillis;
+        restartAfterLoss(clockStepMillis);
         bob.sendText(roomId, "text").assertError(503, CATCHING_UP);
 
         recovery.lacksEvents = false;
@@ -215,11 +211,7 @@ class CatchUpTest {
     void onlyALeaveSinceTheStartIsFinalWhateverTheClock(long clockStepMillis) {
         bob.joinRoom(roomId).assertOk();
         bob.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-        server.nowMillis -= clockStepMillis;
-        server.restartServer();
-        recovery.authoredPositions.clear();
-        recovery.lacksEvents = true;
-        server.nowMillis += clockStepMillis;
+        restartAfterLoss(clockStepMillis);
 
         bob.sendText(roomId, "text").assertError(503, CATCHING_UP);
         bob.joinRoom(roomId).assertOk();
@@ -247,5 +239,13 @@ class CatchUpTest {
                         path.replace("UNKNOWN", UNKNOWN_HASH).replace("ROOM", roomId),
                         "{'room_id':'" + roomId + "'}")
                 .join();
+    }
+
+    private void restartAfterLoss(long clockStepMillis) {
+        server.nowMillis -= clockStepMillis;
+        server.restartServer();
+        recovery.authoredPositions.clear();
+        recovery.lacksEvents = true;
+        server.nowMillis += clockStepMillis;
     }
 }
