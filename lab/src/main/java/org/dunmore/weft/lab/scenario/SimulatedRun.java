@@ -331,6 +331,7 @@ final class SimulatedRun {
                 boundary = new SimulatedBoundary(
                         network, groups.stream().map(simulation::selectServers).toList());
                 initialLinkBytes = countLinkBytes();
+                simulatedLinks.startAccounting(links);
             }
         }
         traffic.changeTopology(topology, addsDrops);
@@ -392,6 +393,7 @@ final class SimulatedRun {
                             "large_transfers",
                             boundary.findTransfers(largeTransferBytes).size());
             boundary.getFrameBytesByType().forEach(await.putObject("frame_bytes")::put);
+            simulatedLinks.finishAccounting(links, await.putArray("link_usage"));
         }
     }
 

@@ -2,9 +2,15 @@ package org.dunmore.weft.lab.simulator;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The path of packets from one server to another. */
 final class Route {
+
+    /** Adds packets to the usage of the link with {@code linkIndex} in their path, as they enter its queue. */
+    interface PacketMeter {
+        void countPackets(LinkUsage usage, int linkIndex, int byteCount);
+    }
 
     final SimulatedServer target;
 
@@ -61,25 +67,45 @@ final class Route {
         return false;
     }
 
+    List<LinkUsage> listUsages() {
+        return links.stream().flatMap(link -> Stream.ofNullable(link.usage)).toList();
+    }
+
+    void attributePayload(String cause, int byteCount) {
+        for (SimulatedLink link : links) {
+            if (link.usage != null) {
+                link.usage.attributePayload(cause, byteCount);
+            }
+        }
+    }
+
     /** Sends {@code bytes} of IP packets. Runs {@code onLost} instead of {@code onArrived} if they are dropped. */
-    void transmitPacket(int bytes, Runnable onArrived, Runnable onLost) {
+    void transmitPacket(int bytes, PacketMeter meter, Runnable onArrived, Runnable onLost) {
         if (blocked) {
             droppedByteCount += bytes;
             queue.scheduleAction(0, onLost);
             return;
         }
-        crossLink(links, 0, bytes, onArrived, onLost);
+        crossLink(links, 0, bytes, meter, onArrived, onLost);
     }
 
-    private void crossLink(List<SimulatedLink> path, int index, int bytes, Runnable onArrived, Runnable onLost) {
+    private void crossLink(
+            List<SimulatedLink> path, int index, int bytes, PacketMeter meter, Runnable onArrived, Runnable onLost) {
         SimulatedLink link = path.get(index);
         if (!link.hasCapacity(queue.getNowMicros(), bytes)) {
             droppedByteCount += bytes;
+            if (link.usage != null) {
+                link.usage.recordDrop(bytes);
+            }
             queue.scheduleAction(link.getQueueMicros(queue.getNowMicros()) + link.delayMicros, onLost);
             return;
         }
+        if (link.usage != null) {
+            link.usage.recordQueueDelay(link.getQueueMicros(queue.getNowMicros()));
+            meter.countPackets(link.usage, index, bytes);
+        }
         boolean isLast = index == path.size() - 1;
-        Runnable onCrossed = isLast ? onArrived : () -> crossLink(path, index + 1, bytes, onArrived, onLost);
+        Runnable onCrossed = isLast ? onArrived : () -> crossLink(path, index + 1, bytes, meter, onArrived, onLost);
         byteCount += isLast ? bytes : 0;
         boolean lost = link.lossProbability > 0 && random.nextDouble() < link.lossProbability;
         queue.scheduleAction(

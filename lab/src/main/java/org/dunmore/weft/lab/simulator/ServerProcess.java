@@ -26,7 +26,7 @@ import org.dunmore.weft.server.ThreadCoroutine;
 
 /** One run of a server, from a start to a crash: the production {@link Node}, and the driver of its effects. */
 public final class ServerProcess implements TimeSource {
-    private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+    static final long EPOCH_MILLIS = 1_800_000_000_000L;
     private static final int MAX_POLL_LATENCY_MICROS = 200;
 
     /** Twice what a worker needs for a usual pack, so that completions are often reordered. */

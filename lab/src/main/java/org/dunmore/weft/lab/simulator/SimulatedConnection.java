@@ -22,6 +22,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
     final SimulatedServer remoteServer;
 
     private final ServerProcess process;
+    private final SimulatedNetwork network;
     private final Route route;
     private final boolean outbound;
 
@@ -35,7 +36,7 @@ final class SimulatedConnection implements TcpSocket.Listener {
         this.process = process;
         this.remoteServer = remoteServer;
         this.outbound = outbound;
-        SimulatedNetwork network = simulation.getNetwork();
+        network = simulation.getNetwork();
         route = network.getRoute(process.getServer(), remoteServer);
         socket = new TcpSocket(simulation.queue, route, network.getRoute(remoteServer, process.getServer()), this);
     }
@@ -98,6 +99,9 @@ final class SimulatedConnection implements TcpSocket.Listener {
 
     @Override
     public void onRecord(Object payload) {
+        if (payload instanceof byte[] frame) {
+            network.recordDelivery(remoteServer, process.getServer(), frame);
+        }
         deliverInput(protocol -> {
             switch (payload) {
                 case byte[] frame -> {

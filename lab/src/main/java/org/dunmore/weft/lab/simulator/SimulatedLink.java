@@ -1,6 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
 import org.dunmore.weft.lab.network.LinkQueue;
+import org.jspecify.annotations.Nullable;
 
 /** One direction of a link: a drop-tail queue with a rate, a delay and random loss, shared by all routes over it. */
 public final class SimulatedLink {
@@ -9,6 +10,10 @@ public final class SimulatedLink {
     final double lossProbability;
 
     final long maxQueueMicros;
+
+    @Nullable
+    LinkUsage usage;
+
     private long idleMicros;
 
     SimulatedLink(long bitsPerSecond, long delayMicros, double lossProbability, long maxQueueMicros) {
@@ -22,6 +27,11 @@ public final class SimulatedLink {
     public static SimulatedLink createLink(long bitsPerSecond, int roundTripMillis, double lossProbability) {
         long maxQueueMicros = LinkQueue.getMaxBacklogNanos(roundTripMillis, bitsPerSecond / 1e6) / 1000;
         return new SimulatedLink(bitsPerSecond, roundTripMillis * 500L, lossProbability, maxQueueMicros);
+    }
+
+    /** Counts the link's further bytes in {@code value}, or not at all if it is null. */
+    public void setUsage(@Nullable LinkUsage value) {
+        usage = value;
     }
 
     long getQueueMicros(long nowMicros) {

@@ -21,6 +21,7 @@ public final class SimulatedNetwork {
     private final List<List<Route>> routes = new ArrayList<>();
     private final List<SimulatedLink> interfaces = new ArrayList<>();
     private final Map<String, SimulatedServer> serversByAddress = new LinkedHashMap<>();
+    private @Nullable LinkAccounting accounting;
 
     SimulatedNetwork(EventQueue queue, RandomGenerator random) {
         this.queue = queue;
@@ -125,6 +126,17 @@ public final class SimulatedNetwork {
         return selectRoutes(sources, targets)
                 .mapToLong(route -> route.handshakeCount)
                 .sum();
+    }
+
+    /** Passes each further frame that arrives to {@code value}, unless it is null. */
+    public void setAccounting(@Nullable LinkAccounting value) {
+        accounting = value;
+    }
+
+    void recordDelivery(SimulatedServer source, SimulatedServer target, byte[] frame) {
+        if (accounting != null) {
+            accounting.recordFrame(getRoute(source, target), source, frame);
+        }
     }
 
     void addServer(SimulatedServer server) {

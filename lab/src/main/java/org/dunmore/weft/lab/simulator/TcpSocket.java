@@ -33,6 +33,9 @@ final class TcpSocket {
     private static final long MAX_TIMEOUT_MICROS = 120_000_000;
 
     private static final int MAX_RETRY_COUNT = 15;
+    private static final Route.PacketMeter DIAL_METER = (usage, _, bytes) -> usage.addBytes(LinkUsage.DIALS, bytes);
+    private static final Route.PacketMeter ACKNOWLEDGEMENT_METER =
+            (usage, _, bytes) -> usage.addBytes(LinkUsage.ACKNOWLEDGEMENTS, bytes);
 
     /** Receives what happens on a socket. */
     interface Listener {
@@ -49,19 +52,31 @@ final class TcpSocket {
     }
 
     /** A payload and the offset of its end in the byte stream. */
-    private record StreamRecord(Object payload, long endOffset) {}
+    private record StreamRecord(Object payload, int length, long endOffset) {}
 
     /** Packets that travel and are lost together: about 2 ms of the link's rate. */
-    private static final class Segment {
+    private static final class Segment implements Route.PacketMeter {
         final long endOffset;
         final int length;
         boolean received;
         boolean lost;
         boolean delayed;
+        int crossedLinkCount;
 
         Segment(long endOffset, int length) {
             this.endOffset = endOffset;
             this.length = length;
+        }
+
+        @Override
+        public void countPackets(LinkUsage usage, int linkIndex, int byteCount) {
+            if (linkIndex < crossedLinkCount) {
+                usage.addBytes(LinkUsage.RETRANSMISSIONS, byteCount);
+            } else {
+                crossedLinkCount = linkIndex + 1;
+                usage.addBytes(LinkUsage.HEADERS, byteCount - length);
+                usage.addBytes(LinkUsage.UNFINISHED, length);
+            }
         }
     }
 
@@ -116,20 +131,23 @@ final class TcpSocket {
                 handleReset();
             } else {
                 peer.peer = this;
-                route.transmitPacket(HEADER_BYTES, () -> {}, () -> {});
+                route.transmitPacket(HEADER_BYTES, DIAL_METER, () -> {}, () -> {});
                 listener.onConnected();
             }
         };
         route.transmitPacket(
                 SYN_BYTES,
-                route.target.isBehindNat() ? retry : () -> reverseRoute.transmitPacket(SYN_BYTES, complete, retry),
+                DIAL_METER,
+                route.target.isBehindNat()
+                        ? retry
+                        : () -> reverseRoute.transmitPacket(SYN_BYTES, DIAL_METER, complete, retry),
                 retry);
     }
 
     /** Queues a record until the next {@link #flush}. */
     void write(Object payload, int length) {
         queuedOffset += length;
-        StreamRecord record = new StreamRecord(payload, queuedOffset);
+        StreamRecord record = new StreamRecord(payload, length, queuedOffset);
         unwrittenRecords.add(record);
         unreadRecords.add(record);
     }
@@ -185,7 +203,7 @@ final class TcpSocket {
 
     private void sendReset() {
         if (peer != null) {
-            route.transmitPacket(HEADER_BYTES, peer::handleReset, () -> {});
+            route.transmitPacket(HEADER_BYTES, DIAL_METER, peer::handleReset, () -> {});
         }
     }
 
@@ -212,6 +230,7 @@ final class TcpSocket {
         segment.delayed = route.hasHalfFullQueue();
         route.transmitPacket(
                 segment.length + packetCount * HEADER_BYTES,
+                segment,
                 () -> receiveSegment(segment, packetCount),
                 () -> handleLoss(segment));
     }
@@ -220,7 +239,7 @@ final class TcpSocket {
     private void receiveSegment(Segment segment, int packetCount) {
         TcpSocket receiver = requireNonNull(peer);
         if (receiver.closed) {
-            reverseRoute.transmitPacket(HEADER_BYTES, this::handleReset, () -> handleLoss(segment));
+            reverseRoute.transmitPacket(HEADER_BYTES, DIAL_METER, this::handleReset, () -> handleLoss(segment));
             return;
         }
         segment.received = true;
@@ -236,7 +255,10 @@ final class TcpSocket {
         int acknowledgementBytes =
                 segment.length >= PACKET_PAYLOAD_BYTES ? packetCount * HEADER_BYTES / 2 : HEADER_BYTES;
         reverseRoute.transmitPacket(
-                acknowledgementBytes, () -> handleAcknowledgement(offset), () -> handleLoss(segment));
+                acknowledgementBytes,
+                ACKNOWLEDGEMENT_METER,
+                () -> handleAcknowledgement(offset),
+                () -> handleLoss(segment));
         if (offset > formerOffset && receiver.reading && unreadRecords.element().endOffset > offset) {
             receiver.listener.onPartialRecord();
         }
@@ -249,7 +271,13 @@ final class TcpSocket {
                 && !receiver.closed
                 && !unreadRecords.isEmpty()
                 && unreadRecords.element().endOffset <= receivedOffset) {
-            receiver.listener.onRecord(unreadRecords.remove().payload);
+            StreamRecord record = unreadRecords.remove();
+            if (record.payload instanceof byte[] frame) {
+                route.attributePayload(LinkUsage.HEADERS, record.length - frame.length);
+            } else {
+                route.attributePayload(LinkUsage.HANDSHAKES, record.length);
+            }
+            receiver.listener.onRecord(record.payload);
         }
     }
 
