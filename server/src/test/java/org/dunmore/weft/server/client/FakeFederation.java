@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -15,7 +16,7 @@ final class FakeFederation {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final List<ApiFixture> servers = new ArrayList<>();
-    private volatile Set<ApiFixture> isolatedServers = Set.of();
+    private volatile BiPredicate<ApiFixture, ApiFixture> isConnected = (_, _) -> true;
 
     ApiFixture addServer(String name) {
         ApiFixture server = new ApiFixture(name);
@@ -30,11 +31,18 @@ final class FakeFederation {
     /** Separates {@code side} from the other servers. */
     void splitOff(ApiFixture... side) {
         exchangeEvents();
-        isolatedServers = Set.of(side);
+        Set<ApiFixture> isolatedServers = Set.of(side);
+        isConnected = (first, second) -> isolatedServers.contains(first) == isolatedServers.contains(second);
+    }
+
+    /** Separates each server from all others. */
+    void isolateServers() {
+        exchangeEvents();
+        isConnected = (_, _) -> false;
     }
 
     void healSplit() {
-        isolatedServers = Set.of();
+        isConnected = (_, _) -> true;
         exchangeEvents();
     }
 
@@ -82,9 +90,8 @@ final class FakeFederation {
 
     private boolean pullRoom(ApiFixture server, RoomId roomId) {
         List<ApiFixture> sources = servers.stream()
-                .filter(source -> !source.equals(server)
-                        && isolatedServers.contains(source) == isolatedServers.contains(server)
-                        && isJoined(source, roomId))
+                .filter(source ->
+                        !source.equals(server) && isConnected.test(source, server) && isJoined(source, roomId))
                 .toList();
         sources.forEach(source -> server.pullFrom(source, roomId.toString()));
         return !sources.isEmpty();

@@ -158,7 +158,7 @@ class RandomUpgradesTest {
                 .stringValue("");
     }
 
-    private static List<String> listJoinedRooms(User user) {
+    static List<String> listJoinedRooms(User user) {
         return user.get("/joined_rooms")
                 .assertOk()
                 .get("joined_rooms")

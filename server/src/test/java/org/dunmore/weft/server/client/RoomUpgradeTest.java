@@ -205,14 +205,7 @@ class RoomUpgradeTest {
         bea.post("/rooms/" + newId + "/leave", "{}").assertOk();
         federation.runBackgroundWork();
 
-        for (ApiFixture server : List.of(west, east)) {
-            ApiFixture.runOnLoop(() -> {
-                List<byte[]> keys = new ArrayList<>();
-                server.store.scanPrefix(Table.UPGRADE_STEPS.createKey(), (key, _) -> keys.add(key));
-                keys.forEach(server.store::delete);
-                server.restartServer();
-            });
-        }
+        List.of(west, east).forEach(RoomUpgradeTest::restartWithoutFinishedSteps);
         federation.runBackgroundWork();
 
         assertMembership(newId, ali.id, "leave");
@@ -295,29 +288,38 @@ class RoomUpgradeTest {
                 .isEqualTo(roomId);
     }
 
-    private static Reply requestUpgrade(User user, String roomId) {
+    static void restartWithoutFinishedSteps(ApiFixture server) {
+        ApiFixture.runOnLoop(() -> {
+            List<byte[]> keys = new ArrayList<>();
+            server.store.scanPrefix(Table.UPGRADE_STEPS.createKey(), (key, _) -> keys.add(key));
+            keys.forEach(server.store::delete);
+            server.restartServer();
+        });
+    }
+
+    static Reply requestUpgrade(User user, String roomId) {
         return user.post("/rooms/" + roomId + "/upgrade", "{'new_version':'%s'}".formatted(NEW_VERSION));
     }
 
-    private static String upgradeRoom(User user, String roomId) {
+    static String upgradeRoom(User user, String roomId) {
         return requestUpgrade(user, roomId).getString("replacement_room");
     }
 
-    private static JsonNode getState(User user, String roomId, String key) {
+    static JsonNode getState(User user, String roomId, String key) {
         return user.get("/rooms/" + roomId + "/state/" + key).assertOk();
     }
 
-    private static void putState(User user, String roomId, String key, String content) {
+    static void putState(User user, String roomId, String key, String content) {
         user.put("/rooms/" + roomId + "/state/" + key, content).assertOk();
     }
 
-    private static void setLevel(User sender, String roomId, User target, int level) {
+    static void setLevel(User sender, String roomId, User target, int level) {
         JsonNode content = getState(sender, roomId, EventTypes.POWER_LEVELS);
         content.withObjectProperty("users").put(target.id, level);
         putState(sender, roomId, EventTypes.POWER_LEVELS, content.toString());
     }
 
-    private static List<String> listBodies(User user, String roomId) {
+    static List<String> listBodies(User user, String roomId) {
         return user.get("/rooms/" + roomId + "/messages?dir=b&limit=100")
                 .assertOk()
                 .findValuesAsString("body");

@@ -160,10 +160,14 @@ public record LevelDocument(Map<Entry, Long> levels) {
         return new LevelDocument(allLevels);
     }
 
-    /** Sets {@code entry} in {@code content} to its level in this document, or removes it if it has none. */
-    public void copyEntry(Entry entry, ObjectNode content) {
+    /** Returns the level of an absent property. An absent entry of a section is below all levels. */
+    public static long getDefaultLevel(Entry entry) {
+        return entry.section().isEmpty() ? PROPERTY_DEFAULTS.getOrDefault(entry.name(), 0L) : -Long.MAX_VALUE;
+    }
+
+    /** Sets {@code entry} in {@code content} to {@code level}, or removes it if that is null. */
+    public static void setEntry(ObjectNode content, Entry entry, @Nullable Long level) {
         ObjectNode section = openSection(content, entry.section());
-        Long level = findLevel(entry);
         if (level == null) {
             section.remove(entry.name());
         } else {

@@ -140,13 +140,17 @@ public final class Aliases {
         aliasesByRoom.put(JsonFields.createObject().put("alias", alias), roomId.toString(), alias);
     }
 
-    /** Points this server's aliases of {@code roomId} to {@code successorId}. */
-    void moveAliases(RoomId roomId, RoomId successorId) {
-        for (ObjectNode row : listIndexRows(roomId)) {
-            String alias = row.get("alias").stringValue();
+    /** Points this server's aliases of {@code roomId} that match {@code filter} to {@code destinationId}, and returns them. */
+    List<String> moveAliases(RoomId roomId, RoomId destinationId, Predicate<String> filter) {
+        List<String> movedAliases = listIndexRows(roomId).stream()
+                .map(row -> row.get("alias").stringValue())
+                .filter(filter)
+                .toList();
+        for (String alias : movedAliases) {
             aliasesByRoom.delete(roomId.toString(), alias);
-            storeAlias(alias, successorId, getEntry(alias).get("creator").stringValue());
+            storeAlias(alias, destinationId, getEntry(alias).get("creator").stringValue());
         }
+        return movedAliases;
     }
 
     /** Checks the aliases that {@code content} adds. A remote alias is not resolved, so that a split refuses nothing. */

@@ -97,7 +97,7 @@ final class KnownAliases {
         return addition != null
                 && Identifiers.isUserOfServer(addition.sender(), Identifiers.getServerName(alias))
                 && addition.content().length <= MAX_CONFIRMING_BYTES
-                && !Contents.parseContent(addition).has(StateCopier.COPY_OF);
+                && !Contents.parseContent(addition).has(CopyMark.PROPERTY);
     }
 
     private static boolean listsAlias(ObjectNode content, String alias) {

@@ -44,7 +44,12 @@ public final class LostChangeNotifier {
     private final ServerNotices notices;
     private final Function<Room, RoomView> views;
     private final JsonTable reportedEvents;
+
+    /** The rooms with a merge that has yet to be checked. A row commits with its merge. */
+    private final JsonTable unreportedMerges;
+
     private final Map<RoomId, Checkpoint> checkpoints = new HashMap<>();
+    private final Set<RoomId> markedRoomIds = new HashSet<>();
     private final Set<RoomId> scheduledRoomIds = new HashSet<>();
 
     /** A room's frontier and its count of state events at the last check. */
@@ -76,33 +81,40 @@ public final class LostChangeNotifier {
         this.notices = notices;
         this.views = views;
         reportedEvents = new JsonTable(context.store(), Table.REPORTED_CHANGES);
+        unreportedMerges = new JsonTable(context.store(), Table.UNREPORTED_MERGES);
     }
 
-    /** Also reports the cancellations that the previous run has stored but not reported. */
+    /** Also reports the losses that the previous run has stored but not reported. */
     public void startChecks() {
         context.rooms().addAppendListener(this::handleAppend);
         List<Room> rooms = context.rooms().getRooms().stream()
                 .filter(LevelDocument::storesDeltas)
                 .toList();
         rooms.forEach(room -> {
-            checkpoints.put(room.getId(), new Checkpoint(room));
+            checkpoints.put(
+                    room.getId(),
+                    unreportedMerges.contains(room.getId().toString()) ? Checkpoint.EMPTY : new Checkpoint(room));
             scheduledRoomIds.add(room.getId());
             scheduleCheck(room.getId(), 0, true);
         });
     }
 
     private void handleAppend(Room room) {
-        if (!LevelDocument.storesDeltas(room) || scheduledRoomIds.contains(room.getId())) {
+        if (!LevelDocument.storesDeltas(room)) {
             return;
         }
         Checkpoint checkpoint = checkpoints.getOrDefault(room.getId(), Checkpoint.EMPTY);
         if (checkpoint.frontier == room.getCurrentFrontier()) {
             return;
         }
-        if (checkpoint.isFollowedSequentially(room.getStateGraph())) {
+        if (!scheduledRoomIds.contains(room.getId()) && checkpoint.isFollowedSequentially(room.getStateGraph())) {
             checkpoints.put(room.getId(), new Checkpoint(room));
-        } else {
-            scheduledRoomIds.add(room.getId());
+            return;
+        }
+        if (markedRoomIds.add(room.getId())) {
+            unreportedMerges.put(JsonFields.createObject(), room.getId().toString());
+        }
+        if (scheduledRoomIds.add(room.getId())) {
             scheduleCheck(room.getId(), 0, false);
         }
     }
@@ -133,6 +145,10 @@ public final class LostChangeNotifier {
                             LOG.error("cannot report the canceled changes of {}", roomId, failure);
                         }
                         scheduledRoomIds.remove(roomId);
+                        markedRoomIds.remove(roomId);
+                        if (failure == null && unreportedMerges.contains(roomId.toString())) {
+                            unreportedMerges.delete(roomId.toString());
+                        }
                         handleAppend(room);
                     });
         }
@@ -152,6 +168,7 @@ public final class LostChangeNotifier {
         return SlicedLoop.runSteps(context, candidates, event -> {
                     String description = changes.describeLoss(event);
                     if (description != null
+                            && CopyMark.findMark(room, event) == null
                             && !reportedEvents.contains(event.getId().toString())) {
                         lossesByUser
                                 .computeIfAbsent(event.getSender(), _ -> new ArrayList<>())

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateGraph;
@@ -44,6 +45,10 @@ final class MigrationScheduler {
     private final RoomUpgrades.Services services;
     private final ServerContext context;
     private final UpgradeLinks links;
+    private final MovedAddresses addresses;
+
+    /** The frontier of each room with a tombstone, valid or not, at its last check. */
+    private final Map<RoomId, Integer> checkedFrontiers = new HashMap<>();
 
     /** The jobs of each room that has a tombstone, by successor. */
     private final Map<RoomId, Map<RoomId, Job>> jobsByRoom = new HashMap<>();
@@ -62,11 +67,22 @@ final class MigrationScheduler {
         this.services = services;
         this.links = links;
         context = services.context();
+        addresses = new MovedAddresses(services, links);
     }
 
     void startMigrations() {
-        context.rooms().addTypeListener(UpgradeLinks.TOMBSTONE_TYPE, (room, _) -> scheduleCheck(room.getId()));
+        UpgradeLinks.TOMBSTONE_TYPES.forEach(type ->
+                context.rooms().addTypeListener(type, (room, _) -> scheduleCheck(room.getId(), 0)));
+        context.rooms().addTypeListener(EventTypes.REDACTION, (room, _) -> {
+            if (checkedFrontiers.containsKey(room.getId())) {
+                scheduleCheck(room.getId(), MIN_INTERVAL_MILLIS);
+            }
+        });
         context.rooms().addAppendListener(room -> {
+            Integer checkedFrontier = checkedFrontiers.get(room.getId());
+            if (checkedFrontier != null && checkedFrontier != room.getCurrentFrontier()) {
+                scheduleCheck(room.getId(), MIN_INTERVAL_MILLIS);
+            }
             Watch watch = watchesByRoom.get(room.getId());
             if (watch != null && watch.frontier != room.getCurrentFrontier()) {
                 startWatchingJobs(room.getId());
@@ -78,10 +94,10 @@ final class MigrationScheduler {
             }
         });
         context.rooms().getRooms().stream()
-                .filter(room -> !room.getStateGraph()
-                        .listEventsOfKey(UpgradeLinks.TOMBSTONE_TYPE, "")
-                        .isEmpty())
-                .forEach(room -> scheduleCheck(room.getId()));
+                .filter(room -> UpgradeLinks.TOMBSTONE_TYPES.stream()
+                        .anyMatch(type ->
+                                !room.getStateGraph().listEventsOfKey(type, "").isEmpty()))
+                .forEach(room -> scheduleCheck(room.getId(), 0));
     }
 
     /** Completes when the migration of {@code roomId} to {@code successorId} has run once more. */
@@ -100,9 +116,9 @@ final class MigrationScheduler {
         }
     }
 
-    private void scheduleCheck(RoomId roomId) {
+    private void scheduleCheck(RoomId roomId, long delayMillis) {
         if (uncheckedRoomIds.add(roomId)) {
-            context.eventLoop().execute(() -> checkTombstones(roomId));
+            var _ = context.eventLoop().schedule(() -> checkTombstones(roomId), delayMillis, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -112,6 +128,13 @@ final class MigrationScheduler {
         if (room == null) {
             return;
         }
+        checkedFrontiers.put(roomId, room.getCurrentFrontier());
+        if (context.commitGate().isStorageAvailable()) {
+            addresses.returnAddresses(room);
+        } else {
+            scheduleCheck(roomId, MAX_RETRY_MILLIS);
+        }
+        jobsByRoom.getOrDefault(roomId, Map.of()).values().forEach(job -> job.reconciler.invalidateRedactions());
         Set<RoomId> successorIds = successorIdsByFirstRoom.computeIfAbsent(
                 links.findFirstRoom(room).getId(), _ -> new HashSet<>());
         for (UpgradeLinks.Tombstone tombstone : links.listTombstones(room)) {
@@ -125,6 +148,7 @@ final class MigrationScheduler {
     private final class Job {
         private final RoomId roomId;
         private final RoomId successorId;
+        private final StateReconciler reconciler = new StateReconciler(services, links);
         private CompletableFuture<Void> nextRun = new CompletableFuture<>();
 
         /** Whether a run is queued, in progress, or ended less than {@link #MIN_INTERVAL_MILLIS} ago. */
@@ -170,7 +194,7 @@ final class MigrationScheduler {
             Optional<RoomMigration> migration = tombstones.stream()
                     .filter(tombstone -> tombstone.successorId().equals(successorId))
                     .findFirst()
-                    .map(tombstone -> new RoomMigration(services, links, room, tombstone));
+                    .map(tombstone -> new RoomMigration(services, links, reconciler, room, tombstone));
             if (migration.isEmpty()) {
                 return CompletableFuture.completedFuture(null);
             }
@@ -178,9 +202,7 @@ final class MigrationScheduler {
                     .map(UpgradeLinks.Tombstone::successorId)
                     .filter(id -> context.rooms().findRoom(id) == null)
                     .forEach(this::watchRoom);
-            if (!migration.get().listWaitingMembers().isEmpty()) {
-                watchRoom(successorId);
-            }
+            watchRoom(successorId);
             RecoveryGate recovery = context.gateway().getRecovery();
             if (!context.commitGate().isStorageAvailable()
                     || Stream.of(roomId, successorId)
@@ -198,7 +220,7 @@ final class MigrationScheduler {
                     migration.copySnapshot().thenCompose(_ -> migration.moveMembers(failureCount));
             // One member's failed join must not delay a ban.
             return move.exceptionally(_ -> null)
-                    .thenRun(migration::moveAddresses)
+                    .thenRun(() -> migration.moveAddresses(addresses))
                     .thenCompose(_ -> copyAfterBacklog(migration))
                     .thenCompose(_ -> move);
         }
@@ -210,7 +232,7 @@ final class MigrationScheduler {
                 return CompletableFuture.completedFuture(null);
             }
             backlogWaitMillis = 0;
-            return migration.copyLateChanges().thenCompose(_ -> migration.mergeConcurrentUpgrade());
+            return migration.reconcileState().thenCompose(_ -> migration.mergeConcurrentUpgrade());
         }
 
         private void watchRoom(RoomId watchedId) {

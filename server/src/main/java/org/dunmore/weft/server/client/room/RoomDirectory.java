@@ -91,12 +91,14 @@ public final class RoomDirectory {
         };
     }
 
-    /** Lists {@code successorId} in place of {@code roomId}, if that is listed. */
-    void moveEntry(RoomId roomId, RoomId successorId) {
-        if (publishedRooms.isPublished(roomId)) {
+    /** Lists {@code destinationId} in place of {@code roomId}. Returns false if that is not listed. */
+    boolean moveEntry(RoomId roomId, RoomId destinationId) {
+        boolean isPublished = publishedRooms.isPublished(roomId);
+        if (isPublished) {
             setPublished(roomId, false);
-            setPublished(successorId, true);
+            setPublished(destinationId, true);
         }
+        return isPublished;
     }
 
     void setPublished(RoomId roomId, boolean isPublished) {

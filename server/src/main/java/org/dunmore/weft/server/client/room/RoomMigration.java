@@ -6,13 +6,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
@@ -21,28 +19,29 @@ import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
-import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import tools.jackson.databind.node.ObjectNode;
 
 /** This server's part of a room upgrade: it moves the local members and addresses, and copies state. Every step is idempotent. */
 final class RoomMigration {
-    private static final Logger LOG = LoggerFactory.getLogger(RoomMigration.class);
     private static final String SNAPSHOT_STEP = "snapshot";
-    private static final String ADDRESSES_STEP = "addresses";
 
     private final RoomUpgrades.Services services;
     private final ServerContext context;
     private final UpgradeLinks links;
+    private final StateReconciler reconciler;
     private final JsonTable finishedSteps;
     private final Room room;
     private final RoomId successorId;
     private final StateEvent tombstone;
     private final List<String> upgraderIds;
 
-    RoomMigration(RoomUpgrades.Services services, UpgradeLinks links, Room room, UpgradeLinks.Tombstone tombstone) {
+    RoomMigration(
+            RoomUpgrades.Services services,
+            UpgradeLinks links,
+            StateReconciler reconciler,
+            Room room,
+            UpgradeLinks.Tombstone tombstone) {
+        this.reconciler = reconciler;
         this.services = services;
         this.links = links;
         this.room = room;
@@ -56,11 +55,23 @@ final class RoomMigration {
                 .toList();
     }
 
-    /** Returns the local members of the old room that have yet to be moved. */
-    List<String> listWaitingMembers() {
+    /** Returns the local members of the old room that have yet to be moved, or whose move a merge or an undone copy has reduced to an invite. */
+    private List<String> listWaitingMembers() {
         return services.listLocalMembers(room).stream()
-                .filter(userId -> !isFinished(userId))
+                .filter(userId -> !isFinished(userId) || hasCopiedInvite(userId))
                 .toList();
+    }
+
+    private boolean hasCopiedInvite(String userId) {
+        Room successor = context.rooms().findRoom(successorId);
+        if (successor == null) {
+            return false;
+        }
+        StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null
+                && member.getMembership() == Membership.INVITE
+                && CopyMark.findMark(successor, member) != null
+                && !hasLeft(successor, userId);
     }
 
     /** Copies the state that the upgrade saw, if a local user has created the replacement. */
@@ -72,10 +83,7 @@ final class RoomMigration {
                 || !isLocalMember(successor, tombstone.getSender())) {
             return CompletableFuture.completedFuture(null);
         }
-        StateCopier copier = new StateCopier(context.store(), links, room, successor);
-        return SlicedLoop.runSteps(
-                        context, copier.listSnapshot(), event -> copyEvent(copier, event, tombstone.getSender()))
-                .thenRun(() -> markFinished(SNAPSHOT_STEP));
+        return reconciler.copySnapshot(successor, tombstone.getSender()).thenRun(() -> markFinished(SNAPSHOT_STEP));
     }
 
     /**
@@ -110,7 +118,9 @@ final class RoomMigration {
                             && isAdmitted(successor, userId)) {
                         ClientErrors.requireStorage(context);
                         services.memberships().joinRoom(successor, userId, null);
-                        services.settings().copyRoomSettings(userId, room.getId(), successorId);
+                        if (!isFinished(userId)) {
+                            services.settings().copyRoomSettings(userId, room.getId(), successorId);
+                        }
                         markFinished(userId);
                     }
                 });
@@ -133,67 +143,35 @@ final class RoomMigration {
     }
 
     /** Moves this server's aliases and its directory entry, once it is in the replacement. */
-    void moveAddresses() {
+    void moveAddresses(MovedAddresses addresses) {
+        UpgradeLinks.Tombstone link = new UpgradeLinks.Tombstone(tombstone, successorId);
+        if (findSuccessor() != null && links.listTombstones(room).contains(link)) {
+            addresses.moveAddresses(room.getId(), link);
+        }
+    }
+
+    CompletableFuture<Void> reconcileState() {
         Room successor = findSuccessor();
-        if (successor != null && !isFinished(ADDRESSES_STEP)) {
-            services.aliases().moveAliases(room.getId(), successorId);
-            services.directory().moveEntry(room.getId(), successorId);
-            markFinished(ADDRESSES_STEP);
-        }
+        return successor == null
+                ? CompletableFuture.completedFuture(null)
+                : reconciler
+                        .reconcileChanges(successor, upgraderIds)
+                        .thenCompose(_ -> services.rooms().prepareRoom(room.getId()))
+                        .thenRun(this::keepRoomClosed);
     }
 
-    /** After concurrent upgrades, this room's predecessors go first: a demotion here must follow the promotion that it ends. */
-    CompletableFuture<Void> copyLateChanges() {
-        Room successor = findSuccessor();
-        if (successor == null) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return SlicedLoop.runSteps(
-                context, links.listReplacedRooms(room, successor), source -> copyChanges(source, successor));
-    }
-
-    /** Copies the changes of local senders, and all others if a local user has upgraded the room: either server may be gone. */
-    private CompletableFuture<Void> copyChanges(Room source, Room successor) {
-        StateCopier copier = new StateCopier(context.store(), links, source, successor);
-        return SlicedLoop.runSteps(context, copier.listLateChanges(), event -> {
-            String[] key = {
-                source.getId().toString(), successorId.toString(), event.getId().toString()
-            };
-            return Stream.concat(Stream.of(event.getSender()), upgraderIds.stream())
-                    .filter(userId -> isLocalMember(successor, userId) && !finishedSteps.contains(key))
-                    .findFirst()
-                    .map(authorId -> copyEvent(copier, event, authorId)
-                            .thenRun(() -> finishedSteps.put(JsonFields.createObject(), key)))
-                    .orElseGet(() -> CompletableFuture.completedFuture(null));
-        });
-    }
-
-    private CompletableFuture<Void> copyEvent(StateCopier copier, StateEvent event, String authorId) {
-        return services.rooms().prepareRoom(successorId).thenAccept(successor -> {
-            // An unban precedes the invite of a user who has returned.
-            if (authorCopy(copier, successor, event, authorId) && Memberships.isPresent(event.getMembership())) {
-                var _ = authorCopy(copier, successor, event, authorId);
+    /** In the earlier room versions, concurrent levels can displace those that closed the room. A user's decision to reopen it stays. */
+    private void keepRoomClosed() {
+        for (StateEvent levels = room.getCurrentState().get(EventTypes.POWER_LEVELS, "");
+                levels != null && links.followsUpgrade(room, levels);
+                levels = levels.getReplacedEvent()) {
+            if (RoomUpgrades.Services.isClosed(room, room.getState(levels.getFrontierBefore()))) {
+                return;
             }
-        });
-    }
-
-    private boolean authorCopy(StateCopier copier, Room successor, StateEvent event, String authorId) {
-        ObjectNode content = copier.createCopy(event);
-        if (content == null) {
-            return false;
         }
-        ClientErrors.requireStorage(context);
-        String refusal = "its sender lacks the right in that room";
-        try {
-            if (copier.isPermitted(event, content)) {
-                services.rooms().authorEvent(successor, authorId, event.getType(), event.getStateKey(), content);
-                return true;
-            }
-        } catch (UnauthorizedException | MatrixException e) {
-            refusal = e.getMessage();
+        if (links.findSuccessorId(room) != null && !RoomUpgrades.Services.isClosed(room, room.getCurrentState())) {
+            services.findLocalUpgrader(room).ifPresent(userId -> services.raiseMessageLevel(room, userId));
         }
-        LOG.warn("did not copy {} of {} to {}: {}", event.getId(), room.getId(), successorId, refusal);
-        return false;
     }
 
     /** Replaces this migration's room with that of a concurrent upgrade, if that one is the first of the successors. */

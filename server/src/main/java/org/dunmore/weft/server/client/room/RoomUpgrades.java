@@ -17,6 +17,7 @@ import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.peer.PeerStatus;
@@ -81,26 +82,49 @@ public final class RoomUpgrades {
                     .max(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId)));
         }
 
-        /** Writes the tombstone and raises the level for messages. A higher level for invites or redactions would cancel concurrent ones. */
         void closeRoom(Room room, String userId, RoomId successorId) {
+            boolean hasLevel = UpgradeLinks.hasTombstoneLevel(room.getCurrentState(), userId);
             rooms.authorEvent(
                     room,
                     userId,
-                    UpgradeLinks.TOMBSTONE_TYPE,
+                    hasLevel ? UpgradeLinks.TOMBSTONE_TYPE : UpgradeLinks.SUBSTITUTE_TYPE,
                     "",
                     JsonFields.createObject()
                             .put("body", "This room has been replaced")
                             .put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString()));
-            PowerLevels levels = room.getCurrentState().getPowerLevels();
-            ObjectNode content = LevelDocument.readContent(room, room.getCurrentState());
-            long closedLevel = Math.max(MIN_CLOSED_LEVEL, levels.getDefaultUserLevel() + 1);
-            if (content.path("events_default").longValue(0) >= closedLevel) {
+            if (!hasLevel) {
+                // Matrix clients do not show the substitute.
+                authorIfPermitted(
+                        room,
+                        userId,
+                        EventTypes.MESSAGE,
+                        null,
+                        JsonFields.createObject()
+                                .put("msgtype", "m.notice")
+                                .put("body", "This room continues in " + successorId));
+            }
+            raiseMessageLevel(room, userId);
+        }
+
+        /** A higher level for invites or redactions would cancel concurrent ones. */
+        void raiseMessageLevel(Room room, String userId) {
+            RoomState state = room.getCurrentState();
+            if (isClosed(room, state)) {
                 return;
             }
-            content.put("events_default", closedLevel).remove(StateCopier.COPY_OF);
+            ObjectNode content = LevelDocument.readContent(room, state);
+            content.put("events_default", getClosedLevel(state)).remove(CopyMark.PROPERTY);
             content.withObjectProperty(LevelDocument.EVENTS)
-                    .put(EventTypes.REDACTION, levels.getRequiredLevel(EventTypes.REDACTION, false));
+                    .put(EventTypes.REDACTION, state.getPowerLevels().getRequiredLevel(EventTypes.REDACTION, false));
             authorIfPermitted(room, userId, EventTypes.POWER_LEVELS, "", LevelDocument.encodeChange(room, content));
+        }
+
+        static boolean isClosed(Room room, RoomState state) {
+            return LevelDocument.readContent(room, state).path("events_default").longValue(0) >= getClosedLevel(state);
+        }
+
+        private static long getClosedLevel(RoomState state) {
+            return Math.max(MIN_CLOSED_LEVEL, state.getPowerLevels().getDefaultUserLevel() + 1);
         }
 
         void authorIfPermitted(Room room, String userId, String type, @Nullable String stateKey, ObjectNode content) {
@@ -245,7 +269,7 @@ public final class RoomUpgrades {
                 users.valueStream().mapToLong(JsonNode::longValue).reduce(RoomPlan.ADMINISTRATOR_LEVEL, Math::max);
         listCreators(room).forEach(creator -> users.put(creator, highestLevel));
         users.remove(creators).remove(userId);
-        levels.remove(StateCopier.COPY_OF);
+        levels.remove(CopyMark.PROPERTY);
 
         List<EventBody> events = List.of(
                 RoomAccess.createBody(userId, EventTypes.CREATE, "", create),

@@ -125,7 +125,7 @@ public final class SendEndpoints {
                     routes.requireValidToken(session.tokenHash());
                     JsonFields content = JsonFields.parseBody(request);
                     // A client that edits the content of a copy returns this property too.
-                    content.object().remove(StateCopier.COPY_OF);
+                    content.object().remove(CopyMark.PROPERTY);
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);

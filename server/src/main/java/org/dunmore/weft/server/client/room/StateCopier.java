@@ -1,366 +1,364 @@
 package org.dunmore.weft.server.client.room;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.auth.PowerLevels;
-import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.Seals;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.levels.LevelDocument;
-import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Computes the events that repeat an upgraded room's state in its replacement (docs/upgrades.md). Each copy names its original
- * event, so any server can tell that it exists, also after a loss of data.
+ * Computes the events that make a replacement follow the rooms that it replaces (docs/upgrades.md). The value of each entry is a function
+ * of the stored rooms: the merge of their resolved values with the value that a user has set in the replacement.
  */
 final class StateCopier {
-    static final String COPY_OF = "org.dunmore.weft.copy_of";
-
-    private static final Set<String> EXCLUDED_TYPES = Set.of(
-            EventTypes.CREATE,
-            EventTypes.POWER_LEVELS,
-            EventTypes.THIRD_PARTY_INVITE,
-            EventTypes.REDACTION,
-            UpgradeLinks.TOMBSTONE_TYPE);
-
     private final KeyValueStore store;
     private final UpgradeLinks links;
-    private final Room source;
-    private final Room target;
-    private final List<UpgradeLinks.Tombstone> tombstones;
+    private final List<WriteIndex> sources;
+    private final CopyTarget target;
+    private final List<Room> relatedRooms;
 
-    /** The state from which the upgrade created {@link #target}. It is empty for the room of a concurrent upgrade. */
-    private final int snapshotFrontier;
+    /**
+     * An event that the replacement needs.
+     *
+     * @param senderId the sender of the original, if that is a change which the upgrade did not see
+     * @param isReversal whether it undoes a copy
+     */
+    record Copy(
+            String type,
+            @Nullable String stateKey,
+            ObjectNode content,
+            EventId originalId,
+            @Nullable String senderId,
+            boolean isReversal) {}
 
-    StateCopier(KeyValueStore store, UpgradeLinks links, Room source, Room target) {
+    /** The first of {@code sources} is the predecessor of {@code target}. The others stem from concurrent upgrades. */
+    StateCopier(KeyValueStore store, UpgradeLinks links, List<WriteIndex> sources, CopyTarget target) {
         this.store = store;
         this.links = links;
-        this.source = source;
+        this.sources = sources;
         this.target = target;
-        tombstones = links.listTombstones(source);
-        snapshotFrontier = UpgradeLinks.isPredecessor(source, target)
-                ? findTombstone().getFrontierBefore()
-                : StateGraph.EMPTY_FRONTIER;
+        relatedRooms = Stream.concat(
+                        sources.stream().map(source -> source.room), links.listHeldPredecessors(target.room).stream())
+                .toList();
     }
 
-    /** The room of a concurrent upgrade can name the replacement before the tombstone of their predecessor has arrived. */
-    private StateEvent findTombstone() {
-        return tombstones.stream()
-                .filter(tombstone -> tombstone.successorId().equals(target.getId()))
-                .findFirst()
-                .orElseThrow(() ->
-                        MatrixException.createNotFoundError(source.getId() + " has no tombstone for " + target.getId()))
-                .event();
+    List<WriteIndex> listIndexes() {
+        return Stream.concat(sources.stream(), Stream.of(target.index)).toList();
     }
 
-    /** Returns the state that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
-    List<StateEvent> listSnapshot() {
-        return source
-                .getState(snapshotFrontier)
-                .listEvents(
-                        event -> !EXCLUDED_TYPES.contains(event.getType()) && event.getMembership() != Membership.LEAVE)
+    /** Returns the keys that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
+    List<WriteIndex.Key> listSnapshotKeys() {
+        return sources
+                .getFirst()
+                .room
+                .getState(sources.getFirst().snapshotFrontier)
+                .listEvents(event -> WriteIndex.isCopiedByKey(event) && event.getMembership() != Membership.LEAVE)
                 .stream()
                 .sorted(Comparator.comparingInt(event -> Memberships.isPresent(event.getMembership())
                         ? 2
                         : event.getType().equals(EventTypes.JOIN_RULES) ? 1 : 0))
+                .map(event -> new WriteIndex.Key(event.getType(), event.getStateKey()))
                 .toList();
     }
 
-    /** Returns the changes that the upgrade did not see, in the order of the log. */
-    List<StateEvent> listLateChanges() {
-        StateGraph graph = source.getStateGraph();
-        List<StateEvent> changes = new ArrayList<>();
-        source.getCurrentState().forEachDifference(source.getState(snapshotFrontier), (_, event) -> {
-            if (event != null && !EXCLUDED_TYPES.contains(event.getType())) {
-                StateEvent change = concernsReplacement(event) ? event : event.skipInLineage(this::followsTombstone);
-                if (change != null) {
-                    changes.add(findAdmission(change));
-                }
-            }
-        });
-        graph.listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
-                .filter(event -> snapshotFrontier != StateGraph.EMPTY_FRONTIER || event.getReplacedEvent() != null)
-                .forEach(changes::add);
-        changes.removeIf(event -> graph.includesEvent(snapshotFrontier, event));
-        changes.sort(Comparator.comparingInt(StateEvent::getPosition));
-        return changes;
+    /** Returns the keys whose value can differ from the snapshot's. A late event can also cancel an event of the snapshot. */
+    Set<WriteIndex.Key> listChangedKeys() {
+        Set<WriteIndex.Key> keys = new LinkedHashSet<>();
+        sources.getFirst().addResolvedChanges();
+        sources.forEach(source -> keys.addAll(source.lateKeys));
+        keys.addAll(target.index.lateKeys);
+        return keys;
     }
 
-    /** Whoever knows of the upgrade and changes the old room, for example to mark its name, means only that room. A ban means both. */
-    private boolean concernsReplacement(StateEvent event) {
-        return !followsTombstone(event)
-                || event.getMembership() == Membership.BAN
-                || event.getType().equals(EventTypes.SEAL)
-                || findOriginalId(source, event) != null;
+    Set<LevelDocument.Entry> listChangedEntries() {
+        Set<LevelDocument.Entry> entries = new LinkedHashSet<>();
+        listIndexes().forEach(index -> entries.addAll(index.lateEntries));
+        return entries;
     }
 
-    private boolean followsTombstone(StateEvent event) {
-        return tombstones.stream()
-                .anyMatch(tombstone ->
-                        source.getStateGraph().includesEvent(event.getFrontierBefore(), tombstone.event()));
+    List<StateEvent> listRedactableCopies() {
+        return target.index.redactableCopies;
     }
 
-    /** Returns the invite that admitted a joined user, or else that user's first join. Other events are returned unchanged. */
-    private static StateEvent findAdmission(StateEvent event) {
-        if (event.getMembership() != Membership.JOIN) {
-            return event;
-        }
-        StateEvent join = org.dunmore.weft.core.view.Memberships.findFirstJoin(event);
-        StateEvent replaced = join.getReplacedEvent();
-        return replaced != null && replaced.getMembership() == Membership.INVITE ? replaced : join;
-    }
-
-    /** Returns the content of the next event that the replacement needs for {@code event}, under the same key, or null. */
+    /** Returns the next event that the replacement needs for {@code key}, or null. */
     @Nullable
-    ObjectNode createCopy(StateEvent event) {
-        EventId originalId = Objects.requireNonNullElse(findOriginalId(source, event), event.getId());
-        if (isInherited(event, originalId)) {
+    Copy createCopy(WriteIndex.Key key) {
+        StateWrite userWrite = target.findUserWrite(key.type(), key.stateKey());
+        StateWrite sourceWrite = mergeSources(source -> source.selectWrite(key));
+        // A kick ends one membership, so any removal in the replacement has fulfilled it.
+        boolean isFulfilled = sourceWrite != null
+                && sourceWrite.isKick()
+                && target.streamUserWrites(key.type(), key.stateKey()).anyMatch(write -> !write.admitsUser());
+        StateWrite winner = isFulfilled ? userWrite : mergeWrites(sourceWrite, userWrite);
+        StateEvent current = target.room.getCurrentState().get(key.type(), key.stateKey());
+        if (current == null
+                ? winner == null
+                : (winner != null && winner.equals(new StateWrite(target.room, StateWrite.findAdmission(current))))) {
             return null;
         }
-        ObjectNode content = switch (event.getType()) {
-            case EventTypes.MEMBER -> createMemberContent(event);
-            case EventTypes.POWER_LEVELS -> createLevelsContent(event);
-            default -> createSettingContent(event);
-        };
-        if (content == null || hasCopy(event, originalId, getMembership(event, content))) {
+        StateWrite original = Objects.requireNonNullElseGet(winner, this::getRootWrite);
+        StoredEvent redaction = findRedaction(original.room(), original.event().getPosition());
+        CopyMark mark = current == null ? null : CopyMark.findMark(target.room, current);
+        boolean isCurrent = mark != null
+                && mark.namesEvent(original.event())
+                && (mark.isRedacted()
+                        ? links.findRedaction(original.room(), original.event().getPosition()) != null
+                        : redaction == null);
+        ObjectNode content;
+        if (key.type().equals(EventTypes.MEMBER)) {
+            content = createMemberContent(
+                    original, current == null ? Membership.NONE : current.getMembership(), isCurrent);
+        } else {
+            content = isCurrent ? null : createSettingContent(key, winner);
+        }
+        if (content == null) {
             return null;
         }
-        content.put(COPY_OF, originalId.toString());
+        content.set(
+                CopyMark.PROPERTY,
+                CopyMark.createMark(
+                                original,
+                                createBasis(),
+                                userWrite == null,
+                                redaction == null ? null : redaction.getId())
+                        .json());
         if (JsonFields.serializeValue(content).length > EventBody.MAX_CONTENT_BYTES) {
-            content.remove(content.has("reason") ? "reason" : COPY_OF);
+            if (key.type().equals(EventTypes.MEMBER) || key.type().equals(EventTypes.SEAL)) {
+                content.retain("membership", Seals.SEALED, CopyMark.PROPERTY);
+            } else {
+                content.remove(CopyMark.PROPERTY);
+            }
         }
-        return content;
+        return new Copy(
+                key.type(),
+                key.stateKey(),
+                content,
+                original.event().getId(),
+                findLateSender(original),
+                current != null && !isLate(original));
     }
 
-    /** Returns whether the replacement gets the change from its own predecessors. Its first levels name no original. */
-    private boolean isInherited(StateEvent event, EventId originalId) {
-        if (snapshotFrontier != StateGraph.EMPTY_FRONTIER) {
-            return streamLevelCopies(source, event, originalId).anyMatch(this::isInSnapshot);
+    private ObjectNode createSettingContent(WriteIndex.Key key, @Nullable StateWrite winner) {
+        ObjectNode content =
+                winner == null ? JsonFields.createObject() : links.readContent(winner.room(), winner.event());
+        return key.type().equals(EventTypes.SEAL)
+                ? content.put(Seals.SEALED, winner != null && winner.isBanOrSeal())
+                : content;
+    }
+
+    /** A late kick is copied even if the user is absent: the copy tells it from a kick that is concurrent with a later invite. */
+    private @Nullable ObjectNode createMemberContent(StateWrite original, Membership current, boolean isCurrent) {
+        StateEvent event = original.event();
+        boolean isAdmitted = current == Membership.JOIN || current == Membership.INVITE;
+        Membership membership = Membership.LEAVE;
+        boolean isNeeded;
+        if (original.isBanOrSeal()) {
+            membership = Membership.BAN;
+            isNeeded = !isCurrent;
+        } else if (current == Membership.BAN) {
+            isNeeded = true;
+        } else if (original.admitsUser()) {
+            membership = Membership.INVITE;
+            isNeeded = !isAdmitted && !isDeclined(original);
+        } else if (StateWrite.isOwnMembership(event)) {
+            isNeeded = current == Membership.INVITE;
+        } else {
+            isNeeded = isAdmitted || (original.isKick() && isLate(original) && !isCurrent);
         }
-        return links.listHeldPredecessors(target).stream()
-                .anyMatch(room -> room.findPosition(originalId) >= 0
-                        || streamLevelCopies(room, event, originalId).findAny().isPresent());
-    }
-
-    private static Stream<StateEvent> streamLevelCopies(Room room, StateEvent event, EventId originalId) {
-        return event.getType().equals(EventTypes.POWER_LEVELS) && !originalId.equals(event.getId())
-                ? room.getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "").stream()
-                        .filter(copy -> originalId.equals(findOriginalId(room, copy)))
-                : Stream.empty();
-    }
-
-    /** An erased event has lost the ID of its original, and counts as a copy of any. */
-    private boolean hasCopy(StateEvent event, EventId originalId, Membership membership) {
-        return target.getStateGraph().listEventsOfKey(event.getType(), event.getStateKey()).stream()
-                .filter(candidate -> candidate.getMembership() == membership)
-                .anyMatch(candidate -> originalId.equals(findOriginalId(target, candidate))
-                        || target.getEvent(candidate.getPosition()).getBody().erasure() != null);
-    }
-
-    private @Nullable ObjectNode createSettingContent(StateEvent event) {
-        ObjectNode content = links.readContent(source, event);
-        boolean isSeal = event.getType().equals(EventTypes.SEAL);
-        if (isSeal && content.has("ignored_event")) {
-            // Such a seal voids only the forks of the old room that evade that event. Its copy would void everything.
-            return null;
-        }
-        StateEvent current = target.getCurrentState().get(event.getType(), event.getStateKey());
-        return current == null
-                        || isCopy(current)
-                        || (isSeal && content.path(Seals.SEALED).booleanValue(false))
-                ? content
-                : null;
-    }
-
-    private @Nullable ObjectNode createMemberContent(StateEvent event) {
-        Membership membership = selectMembership(event);
-        if (membership == Membership.NONE || (membership == Membership.INVITE && isDeclined(event))) {
+        if (!isNeeded) {
             return null;
         }
         ObjectNode content = membership == event.getMembership()
-                ? links.readContent(source, event).retain("reason", "is_direct")
+                ? links.readContent(original.room(), event).retain("reason", "is_direct")
                 : JsonFields.createObject();
         return content.put("membership", membership.getJsonValue());
     }
 
-    private boolean isDeclined(StateEvent event) {
-        return Declines.isDeclined(store, event)
-                && source.getCurrentState().getMembership(event.getStateKey()) != Membership.JOIN;
-    }
-
-    private Membership selectMembership(StateEvent event) {
-        StateEvent current = target.getCurrentState().get(EventTypes.MEMBER, event.getStateKey());
-        Membership copied = current != null && isCopy(current) ? current.getMembership() : Membership.NONE;
-        return switch (event.getMembership()) {
-            case BAN -> Membership.BAN;
-            case JOIN, INVITE -> {
-                if (copied == Membership.BAN) {
-                    yield isInSnapshot(event) ? Membership.NONE : Membership.LEAVE;
-                }
-                yield current == null || (copied == Membership.LEAVE && !isInSnapshot(event))
-                        ? Membership.INVITE
-                        : Membership.NONE;
-            }
-            case LEAVE -> {
-                boolean isKick =
-                        !isOwnMembership(event) && current != null && Memberships.isPresent(current.getMembership());
-                yield isKick || copied == Membership.BAN || copied == Membership.INVITE
-                        ? Membership.LEAVE
-                        : Membership.NONE;
-            }
-            case KNOCK, NONE -> Membership.NONE;
-        };
-    }
-
-    private boolean isInSnapshot(StateEvent event) {
-        return source.getStateGraph().includesEvent(snapshotFrontier, event);
-    }
+    /** The level that an entry must have, and the write to which its copy refers. */
+    record LevelChange(LevelDocument.Entry entry, @Nullable Long level, StateWrite original) {}
 
     /**
-     * Returns whether the sender of a late {@code event} could write {@code content} in the replacement after joining it. Without this
-     * check, a moderator who was demoted there could still act through a fork of the old room.
+     * Returns null if {@code entry} needs no event. A late change gets one even if it changes no level: a user's later value
+     * must follow it, also for a server that was restored.
      */
-    boolean isPermitted(StateEvent event, ObjectNode content) {
-        RoomState state = target.getCurrentState();
-        Membership membership = getMembership(event, content);
-        boolean isUnban = membership == Membership.LEAVE && state.getMembership(event.getStateKey()) == Membership.BAN;
-        StateEvent cause = isUnban ? findUnban(event) : event;
-        if (cause == null || isInSnapshot(cause)) {
-            return cause != null && !isUnban;
+    @Nullable
+    LevelChange findLevelChange(LevelDocument.Entry entry, LevelDocument current) {
+        if (entry.section().equals(LevelDocument.USERS)
+                && target.room.getCurrentState().getPowerLevels().isCreator(entry.name())) {
+            return null;
         }
-        if (isOwnMembership(cause)) {
-            return membership == Membership.LEAVE || state.getJoinRule().equals("public");
+        StateWrite sourceWrite = mergeSources(source -> source.selectLevel(entry));
+        StateWrite userWrite = target.findUserLevel(entry);
+        StateWrite winner = mergeWrites(sourceWrite, userWrite);
+        Long level = winner == null ? null : winner.level();
+        if (winner == null
+                && entry.section().equals(LevelDocument.USERS)
+                && sources.getFirst().room.getCurrentState().getPowerLevels().isCreator(entry.name())) {
+            level = target.findInitialLevel(entry);
         }
-        Membership senderMembership = state.getMembership(cause.getSender());
-        if (senderMembership != Membership.JOIN && senderMembership != Membership.INVITE) {
-            return false;
-        }
-        PowerLevels levels = state.getPowerLevels();
-        long senderLevel = levels.getUserLevel(cause.getSender());
-        String stateKey = event.getStateKey();
-        return switch (event.getType()) {
-            case EventTypes.MEMBER ->
-                membership == Membership.INVITE
-                        ? senderLevel >= levels.getInviteLevel()
-                        : senderLevel > levels.getUserLevel(stateKey)
-                                && (membership == Membership.BAN || senderLevel >= levels.getKickLevel())
-                                && ((membership == Membership.LEAVE && !isUnban)
-                                        || senderLevel >= levels.getBanLevel());
-            case EventTypes.SEAL ->
-                senderLevel >= levels.getBanLevel()
-                        && (stateKey.startsWith(StateChange.USER_SEAL_PREFIX)
-                                ? senderLevel
-                                        > levels.getUserLevel(stateKey.substring(StateChange.USER_SEAL_PREFIX.length()))
-                                : levels.exceedsServer(
-                                        senderLevel, stateKey.substring(StateChange.SERVER_SEAL_PREFIX.length())));
-            default -> senderLevel >= levels.getRequiredLevel(event.getType(), true);
-        };
+        StateWrite original =
+                sourceWrite == null ? getRootWrite() : new StateWrite(sourceWrite.room(), sourceWrite.event());
+        return Objects.equals(level, current.findLevel(entry))
+                        && isKnown(original, target.room, target.room.getCurrentFrontier())
+                ? null
+                : new LevelChange(entry, level, original);
     }
 
-    /** Returns the latest unban in the lineage of the member event {@code event}, if it ended the ban that the replacement has. */
-    private @Nullable StateEvent findUnban(StateEvent event) {
-        EventId banId = findOriginalId(
-                target, requireNonNull(target.getCurrentState().get(EventTypes.MEMBER, event.getStateKey())));
-        StateEvent unban = null;
-        StateEvent successor = event;
-        for (StateEvent replaced = event.getReplacedEvent(); replaced != null; replaced = replaced.getReplacedEvent()) {
-            if (replaced.getMembership() == Membership.BAN) {
-                unban = unban == null ? successor : unban;
-                if (Objects.requireNonNullElse(findOriginalId(source, replaced), replaced.getId())
-                        .equals(banId)) {
-                    return unban;
-                }
+    LevelDocument readTargetLevels() {
+        return LevelDocument.readLevels(target.room, target.room.getCurrentFrontier());
+    }
+
+    /** Returns one event for those of {@code entries} that still need a change because of {@code original}, or null. */
+    @Nullable
+    Copy createLevelsCopy(StateWrite original, List<LevelDocument.Entry> entries) {
+        LevelDocument current = readTargetLevels();
+        List<LevelChange> changes = entries.stream()
+                .map(entry -> findLevelChange(entry, current))
+                .filter(Objects::nonNull)
+                .filter(change -> change.original.equals(original))
+                .toList();
+        if (changes.isEmpty()) {
+            return null;
+        }
+        ObjectNode content = LevelDocument.readContent(target.room, target.room.getCurrentState());
+        changes.forEach(change -> LevelDocument.setEntry(content, change.entry, change.level));
+        content.set(
+                CopyMark.PROPERTY,
+                CopyMark.createMark(original, createBasis(), false, null).json());
+        return new Copy(
+                EventTypes.POWER_LEVELS,
+                "",
+                LevelDocument.encodeChange(target.room, content),
+                original.event().getId(),
+                findLateSender(original),
+                !isLate(original));
+    }
+
+    /** Returns a redaction of {@code copy} if only its original is redacted. */
+    @Nullable
+    Copy createRedaction(StateEvent copy) {
+        CopyMark mark = CopyMark.findMark(target.room, copy);
+        EventId originalId = mark == null ? null : mark.findEventId();
+        if (originalId == null || links.findRedaction(target.room, copy.getPosition()) != null) {
+            return null;
+        }
+        for (WriteIndex index : listIndexes()) {
+            int position = index.room.findPosition(originalId);
+            StoredEvent redaction = position < 0 ? null : findRedaction(index.room, position);
+            if (redaction != null) {
+                return new Copy(
+                        EventTypes.REDACTION,
+                        null,
+                        JsonFields.createObject().put("redacts", copy.getId().toString()),
+                        redaction.getId(),
+                        redaction.getSender(),
+                        false);
             }
-            successor = replaced;
         }
         return null;
     }
 
-    /** Applies each entry that {@code event} changed. If the replacement has changed it too, the more restrictive level stays. */
-    private @Nullable ObjectNode createLevelsContent(StateEvent event) {
-        if (source.getCurrentState().getMembership(event.getSender()) == Membership.BAN
-                || source.getCurrentState().isCanceled(event)) {
-            return null;
+    /** Returns the redaction of the event at {@code position}, if its sender could redact that event in the replacement. */
+    private @Nullable StoredEvent findRedaction(Room room, int position) {
+        StoredEvent redaction = links.findRedaction(room, position);
+        RoomState state = target.room.getCurrentState();
+        return redaction != null
+                        && Memberships.isPresent(state.getMembership(redaction.getSender()))
+                        && (redaction.getSender().equals(room.getEvent(position).getSender())
+                                || state.getPowerLevels().permitsRedaction(redaction.getSender()))
+                ? redaction
+                : null;
+    }
+
+    private @Nullable StateWrite mergeSources(Function<CopySource, @Nullable StateWrite> selector) {
+        StateWrite winner = null;
+        for (WriteIndex index : sources) {
+            winner = mergeWrites(winner, selector.apply(new CopySource(links, index, target, relatedRooms)));
         }
-        LevelDocument before = LevelDocument.readLevels(source, event.getFrontierBefore());
-        LevelDocument after = LevelDocument.readLevels(source, event.getFrontierAfter());
-        ObjectNode content = LevelDocument.readContent(target, target.getCurrentState());
-        LevelDocument current = LevelDocument.parseContent(content);
-        PowerLevels levels = target.getCurrentState().getPowerLevels();
-        long senderLevel = levels.getUserLevel(event.getSender());
-        // Like a ban, a user's level is copied also after the tombstone, which its sender may not have seen yet.
-        boolean includesThresholds = concernsReplacement(event);
-        Set<LevelDocument.Entry> overriddenEntries = source.getCurrentState().listLevelEntries().stream()
-                .filter(entry ->
-                        !source.getStateGraph().includesEvent(entry.winner().getFrontierAfter(), event))
-                .map(entry -> new LevelDocument.Entry(entry.section(), entry.name()))
-                .filter(
-                        Set.copyOf(after.listDifferences(LevelDocument.readLevels(source, source.getCurrentFrontier())))
-                                ::contains)
-                .collect(Collectors.toSet());
-        for (LevelDocument.Entry entry : before.listDifferences(after)) {
-            boolean isUser = entry.section().equals(LevelDocument.USERS);
-            if (!isUser && !includesThresholds) {
-                continue;
-            }
-            long absentLevel = isUser ? levels.getDefaultUserLevel() : Long.MIN_VALUE;
-            long oldLevel = isUser
-                    ? levels.getUserLevel(entry.name())
-                    : Objects.requireNonNullElse(current.findLevel(entry), absentLevel);
-            long newLevel = Objects.requireNonNullElse(after.findLevel(entry), absentLevel);
-            boolean isRestriction = (isUser || entry.equals(new LevelDocument.Entry("", "users_default")))
-                    ? newLevel < oldLevel
-                    : newLevel > oldLevel;
-            boolean isPermitted = Math.max(oldLevel, newLevel) <= senderLevel
-                    && oldLevel != PowerLevels.INFINITE
-                    && (!isUser || oldLevel < senderLevel || entry.name().equals(event.getSender()));
-            if (isPermitted
-                    && (isRestriction
-                            || (Objects.equals(current.findLevel(entry), before.findLevel(entry))
-                                    && !overriddenEntries.contains(entry)))) {
-                after.copyEntry(entry, content);
-            }
+        return winner;
+    }
+
+    /** The write that knew the other wins. Of concurrent ones the more restrictive wins, and otherwise that of the newer room. */
+    private @Nullable StateWrite mergeWrites(@Nullable StateWrite older, @Nullable StateWrite newer) {
+        if (older == null || newer == null) {
+            return older == null ? newer : older;
         }
-        return LevelDocument.parseContent(content).equals(current) ? null : LevelDocument.encodeChange(target, content);
+        if (isKnown(older, newer.room(), newer.event().getFrontierAfter())) {
+            return newer;
+        }
+        boolean isRestriction = older.entry() != null
+                ? older.getPermissiveness() < newer.getPermissiveness()
+                : (older.isBanOrSeal() || (older.isKick() && newer.admitsUser()));
+        // Nothing is copied from the replacement, so a mark that claims such an original is forged.
+        return isRestriction
+                        || (!newer.room().equals(target.room)
+                                && isKnown(newer, older.room(), older.event().getFrontierAfter()))
+                ? older
+                : newer;
     }
 
-    private boolean isCopy(StateEvent targetEvent) {
-        return findOriginalId(target, targetEvent) != null;
+    /** Returns whether {@code frontier} of {@code room} follows {@code write} or a copy of it. An erased event can be a copy of any. */
+    private boolean isKnown(StateWrite write, Room room, int frontier) {
+        if (room.equals(write.room()) && write.isIncludedIn(frontier)) {
+            return true;
+        }
+        EventId originId = write.getOriginId();
+        if (CopyTarget.streamWritesOfKey(room, write.event())
+                .anyMatch(listed -> listed.isIncludedIn(frontier)
+                        && listed.event().getMembership() == write.event().getMembership()
+                        && (listed.getOriginId().equals(originId)
+                                || (!room.equals(write.room())
+                                        && write.isBanOrSeal()
+                                        && listed.getBody().erasure() != null)))) {
+            return true;
+        }
+        return sources.stream()
+                .filter(source -> UpgradeLinks.isPredecessor(source.room, room))
+                .anyMatch(source -> isKnown(write, source.room, links.getSnapshotFrontier(source.room, room)));
     }
 
-    private static @Nullable EventId findOriginalId(Room room, StateEvent event) {
-        return isOwnMembership(event)
-                ? null
-                : Contents.findEventId(room.getEvent(event.getPosition()).getBody(), COPY_OF);
+    private boolean isDeclined(StateWrite invite) {
+        return Declines.isDeclined(store, invite.event())
+                && invite.room().getCurrentState().getMembership(invite.event().getStateKey()) != Membership.JOIN;
     }
 
-    private static boolean isOwnMembership(StateEvent event) {
-        return event.getType().equals(EventTypes.MEMBER) && event.getSender().equals(event.getStateKey());
+    private @Nullable String findLateSender(StateWrite write) {
+        return isLate(write) ? write.event().getSender() : null;
     }
 
-    private static Membership getMembership(StateEvent event, ObjectNode content) {
-        return !event.getType().equals(EventTypes.MEMBER)
-                ? Membership.NONE
-                : Membership.parse(content.path("membership").stringValue(""));
+    private boolean isLate(StateWrite write) {
+        return sources.stream()
+                .anyMatch(source -> source.room.equals(write.room()) && !write.isIncludedIn(source.snapshotFrontier));
+    }
+
+    /** The predecessor's create event is the original of an absent value. */
+    private StateWrite getRootWrite() {
+        Room room = sources.getFirst().room;
+        return new StateWrite(room, room.getStateGraph().getEvent(0));
+    }
+
+    private ObjectNode createBasis() {
+        ObjectNode basis = JsonFields.createObject();
+        sources.forEach(source -> source.tips.forEach(
+                tip -> basis.withArrayProperty(source.room.getId().toString())
+                        .add(tip.getId().toString())));
+        return basis;
     }
 }

@@ -5,23 +5,32 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The links between a room and its replacements: tombstones in one direction, and predecessors in the other. */
 final class UpgradeLinks {
     static final String TOMBSTONE_TYPE = "m.room.tombstone";
+
+    /** Takes the place of the tombstone in a room where no member has the level for one. */
+    static final String SUBSTITUTE_TYPE = "org.dunmore.weft.tombstone";
+
+    static final List<String> TOMBSTONE_TYPES = List.of(TOMBSTONE_TYPE, SUBSTITUTE_TYPE);
     static final String REPLACEMENT_ROOM = "replacement_room";
 
     /** The most rooms that are followed in a chain of upgrades, and the most tombstones that are read in one room. */
@@ -44,39 +53,139 @@ final class UpgradeLinks {
         return shown.redaction() == null ? Contents.parseContent(shown.body()) : Contents.redactContent(shown.body());
     }
 
+    @Nullable
+    StoredEvent findRedaction(Room room, int position) {
+        RoomView view = views.apply(room);
+        return view.showContent(position, view.createDependencies()).redaction();
+    }
+
     /** Returns the room that the tombstone of the current state names. */
     @Nullable
     RoomId findSuccessorId(Room room) {
-        StateEvent event = room.getCurrentState().get(TOMBSTONE_TYPE, "");
-        return event == null ? null : parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
+        Tombstone tombstone = findTombstone(room, room.getCurrentFrontier());
+        return tombstone == null ? null : tombstone.successorId;
     }
 
-    /** Omits a tombstone of a room that was already replaced. Returns the current tombstone, and the others whose senders have the right to upgrade. It is empty if the room is not replaced. */
+    private @Nullable Tombstone findTombstone(Room room, int frontier) {
+        StateEvent event = room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, "");
+        return parseTombstone(
+                room, event != null ? event : room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, ""));
+    }
+
+    private @Nullable Tombstone parseTombstone(Room room, @Nullable StateEvent event) {
+        if (event == null || (event.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, event))) {
+            return null;
+        }
+        RoomId successorId =
+                parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM).stringValue(""));
+        return successorId == null ? null : new Tombstone(event, successorId);
+    }
+
+    /** A fork can claim a time at which the creators were absent, so each one who is joined must have returned after {@code event}. */
+    private static boolean isValidSubstitute(Room room, StateEvent event) {
+        return mayUpgrade(room.getState(event.getFrontierBefore()), event.getSender())
+                && streamEntitledJoins(room.getCurrentState())
+                        .allMatch(join -> room.getStateGraph()
+                                .includesEvent(
+                                        org.dunmore.weft.core.view.Memberships.findFirstJoin(join)
+                                                .getFrontierBefore(),
+                                        event));
+    }
+
+    /** Returns whether the room was replaced in the state before {@code event}. */
+    boolean followsUpgrade(Room room, StateEvent event) {
+        return findTombstone(room, event.getFrontierBefore()) != null;
+    }
+
+    /**
+     * Returns the current tombstone, and the others whose senders have the right to upgrade, without those of a room that was already
+     * replaced. It is empty if the room is not replaced.
+     */
     List<Tombstone> listTombstones(Room room) {
-        if (findSuccessorId(room) == null) {
+        Tombstone current = findTombstone(room, room.getCurrentFrontier());
+        if (current == null) {
             return List.of();
         }
-        StateEvent current = room.getCurrentState().get(TOMBSTONE_TYPE, "");
-        List<StateEvent> events = room.getStateGraph().listEventsOfKey(TOMBSTONE_TYPE, "");
-        List<Tombstone> tombstones = new ArrayList<>();
-        for (StateEvent event : events.subList(Math.max(0, events.size() - MAX_LINK_COUNT), events.size())) {
-            RoomId successorId = parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM));
-            StateEvent replaced = event.getReplacedEvent();
-            boolean followsUpgrade =
-                    replaced != null && parseRoomId(readContent(room, replaced).path(REPLACEMENT_ROOM)) != null;
-            if (successorId != null
-                    && !followsUpgrade
-                    && (event.equals(current) || mayUpgrade(room, event.getSender()))) {
-                tombstones.add(new Tombstone(event, successorId));
-            }
-        }
-        return tombstones;
+        List<StateEvent> events = room.getStateGraph().listEventsOfKey(current.event.getType(), "");
+        return events.subList(Math.max(0, events.size() - MAX_LINK_COUNT), events.size()).stream()
+                .filter(event -> !followsUpgrade(room, event)
+                        && (event.equals(current.event) || mayUpgrade(room, event.getSender())))
+                .map(event -> parseTombstone(room, event))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     static boolean mayUpgrade(Room room, String userId) {
-        PowerLevels levels = room.getCurrentState().getPowerLevels();
-        return room.getCurrentState().getMembership(userId) != Membership.BAN
-                && levels.getUserLevel(userId) >= levels.getRequiredLevel(TOMBSTONE_TYPE, true);
+        return mayUpgrade(room.getCurrentState(), userId);
+    }
+
+    /** If no member has the level for a tombstone, the administrators inherit the right. */
+    private static boolean mayUpgrade(RoomState state, String userId) {
+        PowerLevels levels = state.getPowerLevels();
+        return state.getMembership(userId) != Membership.BAN
+                && (hasTombstoneLevel(state, userId)
+                        || (levels.getUserLevel(userId)
+                                        >= Math.max(
+                                                RoomPlan.ADMINISTRATOR_LEVEL,
+                                                levels.getRequiredLevel(SUBSTITUTE_TYPE, true))
+                                && streamEntitledJoins(state).findAny().isEmpty()));
+    }
+
+    static boolean hasTombstoneLevel(RoomState state, String userId) {
+        return state.getPowerLevels().getUserLevel(userId)
+                >= state.getPowerLevels().getRequiredLevel(TOMBSTONE_TYPE, true);
+    }
+
+    private static Stream<StateEvent> streamEntitledJoins(RoomState state) {
+        PowerLevels levels = state.getPowerLevels();
+        return levels.listUsersAbove(levels.getRequiredLevel(TOMBSTONE_TYPE, true) - 1).stream()
+                .map(userId -> state.get(EventTypes.MEMBER, userId))
+                .filter(Objects::nonNull)
+                .filter(member -> member.getMembership() == Membership.JOIN);
+    }
+
+    /** Returns the frontier of {@code room} from which the upgrade created {@code successor}. */
+    int getSnapshotFrontier(Room room, Room successor) {
+        return listTombstones(room).stream()
+                .filter(tombstone -> tombstone.successorId.equals(successor.getId()))
+                .map(Tombstone::event)
+                .min(Comparator.comparing(StateEvent::getId))
+                .orElseThrow(() -> createMissingTombstoneError(successor))
+                .getFrontierBefore();
+    }
+
+    /** The room of a concurrent upgrade can name {@code successor} before the tombstone of their predecessor has arrived. */
+    private static MatrixException createMissingTombstoneError(Room successor) {
+        return MatrixException.createNotFoundError(
+                "the predecessor of " + successor.getId() + " has no tombstone for it");
+    }
+
+    /** Returns the predecessor of {@code target}, then the rooms of concurrent upgrades that it replaces, in the same order on each server. */
+    List<Room> listSources(Room target) {
+        List<Room> chain = listConfirmedChain(target);
+        if (chain.size() < 2) {
+            throw createMissingTombstoneError(target);
+        }
+        return listReachableRooms(chain.get(1)).stream()
+                .filter(room -> listSuccessors(room).contains(target))
+                .flatMap(room -> listReplacedRooms(room, target).stream())
+                .filter(room -> !room.equals(target))
+                .distinct()
+                .sorted(Comparator.comparingInt(
+                                (Room room) -> listReplacedRooms(room, target).size())
+                        .thenComparing(room -> room.getId().createEventId()))
+                .toList();
+    }
+
+    /** Returns {@code room} and the held rooms to which tombstones lead from it. */
+    List<Room> listReachableRooms(Room room) {
+        List<Room> reached = new ArrayList<>(List.of(room));
+        for (int index = 0; index < Math.min(reached.size(), MAX_LINK_COUNT); index++) {
+            listSuccessors(reached.get(index)).stream()
+                    .filter(successor -> !reached.contains(successor))
+                    .forEach(reached::add);
+        }
+        return reached;
     }
 
     /** Returns the predecessors that the create events claim, nearest first, as far as this server holds them. */
@@ -102,7 +211,7 @@ final class UpgradeLinks {
      * Returns the rooms from the predecessor of {@code successor} to {@code room}, oldest first. It is empty unless a tombstone confirms
      * each predecessor on the way, which any room can claim.
      */
-    List<Room> listReplacedRooms(Room room, Room successor) {
+    private List<Room> listReplacedRooms(Room room, Room successor) {
         return listConfirmedChain(room).reversed().stream()
                 .dropWhile(listed -> !isPredecessor(listed, successor))
                 .toList();
@@ -167,12 +276,13 @@ final class UpgradeLinks {
     private static @Nullable RoomId findPredecessorId(Room room) {
         return parseRoomId(Contents.parseContent(room.getEvent(0).getBody())
                 .path("predecessor")
-                .path("room_id"));
+                .path("room_id")
+                .stringValue(""));
     }
 
-    private static @Nullable RoomId parseRoomId(JsonNode value) {
+    static @Nullable RoomId parseRoomId(String text) {
         try {
-            return value.isString() ? RoomId.parse(value.stringValue()) : null;
+            return text.isEmpty() ? null : RoomId.parse(text);
         } catch (MalformedDataException e) {
             return null;
         }

@@ -1,0 +1,97 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Moves this server's aliases and directory entry to a room's replacement, and back if resolution cancels the upgrade. */
+final class MovedAddresses {
+    private static final String ALIASES = "aliases";
+    private static final String PUBLISHED = "published";
+
+    /** Without this property the move is repeated. With it, an alias that a user adds to the old room stays there. */
+    private static final String FINISHED = "finished";
+
+    private final RoomUpgrades.Services services;
+    private final UpgradeLinks links;
+
+    /** What was moved, by the IDs of the room and of its replacement. */
+    private final JsonTable moves;
+
+    MovedAddresses(RoomUpgrades.Services services, UpgradeLinks links) {
+        this.services = services;
+        this.links = links;
+        moves = new JsonTable(services.context().store(), Table.MOVED_ADDRESSES);
+    }
+
+    void moveAddresses(RoomId roomId, UpgradeLinks.Tombstone tombstone) {
+        RoomId successorId = tombstone.successorId();
+        ObjectNode move = Objects.requireNonNullElseGet(
+                moves.find(roomId.toString(), successorId.toString()), JsonFields::createObject);
+        if (move.has(FINISHED)) {
+            return;
+        }
+        services.aliases()
+                .moveAliases(roomId, successorId, _ -> true)
+                .forEach(alias -> move.withObjectProperty(ALIASES).put(alias, true));
+        if (services.directory().moveEntry(roomId, successorId)) {
+            move.put(PUBLISHED, true);
+        }
+        storeMove(
+                roomId,
+                move.put(FINISHED, true)
+                        .put(UpgradeLinks.REPLACEMENT_ROOM, successorId.toString())
+                        .put("tombstone", tombstone.event().getId().toString()));
+    }
+
+    /** Returns the addresses that have followed a tombstone which {@code room} holds, but which has lost its effect. */
+    void returnAddresses(Room room) {
+        Set<RoomId> validIds = new HashSet<>(listReachableIds(links.findSuccessorId(room)));
+        links.listTombstones(room).forEach(tombstone -> validIds.addAll(listReachableIds(tombstone.successorId())));
+        for (ObjectNode move : moves.list(room.getId().toString())) {
+            RoomId successorId =
+                    RoomId.parse(move.get(UpgradeLinks.REPLACEMENT_ROOM).stringValue());
+            if (validIds.contains(successorId)
+                    || room.findPosition(EventId.parse(move.get("tombstone").stringValue())) < 0) {
+                continue;
+            }
+            for (RoomId holderId : listReachableIds(successorId)) {
+                if (!validIds.contains(holderId)) {
+                    var _ = services.aliases().moveAliases(holderId, room.getId(), move.path(ALIASES)::has);
+                    if (move.has(PUBLISHED)) {
+                        var _ = services.directory().moveEntry(holderId, room.getId());
+                    }
+                    reopenMoves(holderId);
+                }
+            }
+            moves.delete(room.getId().toString(), successorId.toString());
+            reopenMoves(room.getId());
+        }
+    }
+
+    private List<RoomId> listReachableIds(@Nullable RoomId roomId) {
+        Room room = roomId == null ? null : services.context().rooms().findRoom(roomId);
+        return room == null
+                ? Stream.ofNullable(roomId).toList()
+                : links.listReachableRooms(room).stream().map(Room::getId).toList();
+    }
+
+    private void reopenMoves(RoomId roomId) {
+        moves.list(roomId.toString()).forEach(move -> storeMove(roomId, move.without(FINISHED)));
+    }
+
+    private void storeMove(RoomId roomId, ObjectNode move) {
+        moves.put(
+                move, roomId.toString(), move.get(UpgradeLinks.REPLACEMENT_ROOM).stringValue());
+    }
+}

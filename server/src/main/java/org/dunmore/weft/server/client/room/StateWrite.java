@@ -1,0 +1,101 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.Objects;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Seals;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value that an event gives to its state key, or to one entry of the power levels.
+ *
+ * @param entry null for a write of the state key
+ * @param level null if the event removes {@code entry}
+ */
+record StateWrite(
+        Room room,
+        StateEvent event,
+        LevelDocument.@Nullable Entry entry,
+        @Nullable Long level) {
+    static final LevelDocument.Entry USERS_DEFAULT = new LevelDocument.Entry("", "users_default");
+
+    StateWrite(Room room, StateEvent event) {
+        this(room, event, null, null);
+    }
+
+    @Nullable
+    CopyMark findMark() {
+        return CopyMark.findMark(room, event);
+    }
+
+    EventId getOriginId() {
+        CopyMark mark = findMark();
+        return Objects.requireNonNullElse(mark == null ? null : mark.findOriginId(), event.getId());
+    }
+
+    EventBody getBody() {
+        return room.getEvent(event.getPosition()).getBody();
+    }
+
+    boolean isCopyOf(StateWrite original) {
+        CopyMark mark = findMark();
+        return mark != null && mark.namesEvent(original.event);
+    }
+
+    boolean isIncludedIn(int frontier) {
+        return room.getStateGraph().includesEvent(frontier, event);
+    }
+
+    boolean isBanOrSeal() {
+        return event.getMembership() == Membership.BAN
+                || (event.getType().equals(EventTypes.SEAL)
+                        && Contents.parseContent(getBody()).path(Seals.SEALED).booleanValue(false));
+    }
+
+    boolean isKick() {
+        return event.getMembership() == Membership.LEAVE && !isOwnMembership(event) && !isUnban();
+    }
+
+    boolean isUnban() {
+        StateEvent replaced = event.getReplacedEvent();
+        return event.getMembership() == Membership.LEAVE
+                && replaced != null
+                && replaced.getMembership() == Membership.BAN;
+    }
+
+    boolean admitsUser() {
+        return event.getMembership() == Membership.JOIN || event.getMembership() == Membership.INVITE;
+    }
+
+    /** Orders the writes of one entry of the levels. The lowest value is the most restrictive. */
+    long getPermissiveness() {
+        LevelDocument.Entry written = Objects.requireNonNull(entry);
+        if (written.section().equals(LevelDocument.USERS)) {
+            return level != null
+                    ? level
+                    : room.getState(event.getFrontierBefore()).getPowerLevels().getDefaultUserLevel();
+        }
+        long value = level != null ? level : LevelDocument.getDefaultLevel(written);
+        return written.equals(USERS_DEFAULT) ? value : -value;
+    }
+
+    /** Returns the invite that admitted a joined user, or else that user's first join. Other events are returned unchanged. */
+    static StateEvent findAdmission(StateEvent event) {
+        if (event.getMembership() != Membership.JOIN) {
+            return event;
+        }
+        StateEvent join = org.dunmore.weft.core.view.Memberships.findFirstJoin(event);
+        StateEvent replaced = join.getReplacedEvent();
+        return replaced != null && replaced.getMembership() == Membership.INVITE ? replaced : join;
+    }
+
+    static boolean isOwnMembership(StateEvent event) {
+        return event.getType().equals(EventTypes.MEMBER) && event.getSender().equals(event.getStateKey());
+    }
+}

@@ -1,0 +1,306 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.listBodies;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.requestUpgrade;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A replacement follows the resolved state of the old room. The creator, a moderator and an administrator have a server each. */
+class UpgradeReconciliationTest {
+    private static final String TOPIC = "m.room.topic";
+
+    private final FakeFederation federation = new FakeFederation();
+    private final ApiFixture west = federation.addServer("a.test");
+    private final ApiFixture east = federation.addServer("b.test");
+    private final ApiFixture north = federation.addServer("c.test");
+    private final User creator = west.registerUser("creator");
+    private final User member = west.registerUser("member");
+    private final User moderator = east.registerUser("moderator");
+    private final User guest = east.registerUser("guest");
+    private final User admin = north.registerUser("admin");
+    private final String roomId = createRoom("org.dunmore.weft.2", 100);
+
+    @Test
+    void copiesAreUndoneWhenAThirdSideCancelsTheirOriginals() {
+        federation.isolateServers();
+        admin.changeMembership(roomId, "ban", moderator.id).assertOk();
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        setLevel(moderator, roomId, guest, 50);
+        putState(moderator, roomId, TOPIC, "{'topic':'changed'}");
+        String newId = upgradeRoom(creator, roomId);
+
+        federation.splitOff(north);
+        awaitMembership(newId, member, "ban");
+        awaitLevel(newId, guest, "50");
+        awaitValue(newId, TOPIC, "/topic", "changed");
+
+        federation.healSplit();
+        awaitMembership(newId, moderator, "ban");
+        awaitMembership(newId, member, "join");
+        awaitLevel(newId, guest, "");
+        awaitValue(newId, TOPIC, "/topic", "original");
+    }
+
+    @Test
+    void addressesReturnFromACanceledUpgrade() {
+        moderator
+                .put("/directory/room/#camp:b.test", "{'room_id':'%s'}".formatted(roomId))
+                .assertOk();
+        moderator
+                .put("/directory/list/room/" + roomId, "{'visibility':'public'}")
+                .assertOk();
+        federation.splitOff(west);
+        creator.changeMembership(roomId, "ban", admin.id).assertOk();
+        awaitAddresses(upgradeRoom(admin, roomId));
+        ApiFixture.runOnLoop(east::restartServer);
+        federation.healSplit();
+        awaitAddresses(roomId);
+        awaitAddresses(upgradeRoom(creator, roomId));
+    }
+
+    @Test
+    void demotionThatChangedNothingIsNotRepeatedWithoutLocalRecords() {
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, 0);
+        String newId = upgradeRoom(creator, roomId);
+        setLevel(creator, newId, moderator, 0);
+        federation.healSplit();
+        awaitMembership(newId, admin, "join");
+        federation.runBackgroundWork();
+        setLevel(creator, newId, moderator, 75);
+        federation.exchangeEvents();
+
+        List.of(west, north).forEach(RoomUpgradeTest::restartWithoutFinishedSteps);
+        federation.runBackgroundWork();
+        awaitLevel(newId, moderator, "75");
+    }
+
+    @Test
+    void intermediateLevelIsNotCopied() {
+        federation.splitOff(north);
+        setLevel(creator, roomId, moderator, 20);
+        String newId = upgradeRoom(creator, roomId);
+        setLevel(admin, roomId, moderator, 10);
+        setLevel(admin, roomId, moderator, 75);
+        setLevel(admin, roomId, guest, 5);
+        federation.healSplit();
+        awaitLevel(newId, guest, "5");
+        awaitLevel(newId, moderator, "20");
+    }
+
+    @Test
+    void guestOfABrieflyPublicRoomIsMoved() {
+        federation.splitOff(east);
+        putState(moderator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'public'}");
+        guest.joinRoom(roomId).assertOk();
+        putState(moderator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'invite'}");
+        String newId = upgradeRoom(creator, roomId);
+        federation.healSplit();
+        awaitMembership(newId, guest, "join");
+    }
+
+    @Test
+    void memberWhoseMoveAMergeCancelsIsMovedAgain() {
+        federation.splitOff(east);
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, admin, "join");
+        federation.splitOff(west);
+        putState(creator, newId, EventTypes.JOIN_RULES, "{'join_rule':'private'}");
+        putState(creator, newId, EventTypes.JOIN_RULES, "{'join_rule':'invite'}");
+        federation.awaitAssertions(
+                () -> assertThat(RandomUpgradesTest.listJoinedRooms(moderator)).contains(newId));
+        federation.healSplit();
+        awaitMembership(newId, moderator, "join");
+    }
+
+    @Test
+    void concurrentLevelsDoNotReopenARoomOfVersion12() {
+        String oldId = createRoom("12", 150);
+        federation.splitOff(north);
+        setLevel(admin, oldId, moderator, 10);
+        upgradeRoom(creator, oldId);
+        federation.healSplit();
+        awaitLevel(oldId, moderator, "10");
+        awaitValue(oldId, EventTypes.POWER_LEVELS, "/events_default", "50");
+
+        putState(creator, oldId, EventTypes.POWER_LEVELS, "{'events_default':0}");
+        federation.runBackgroundWork();
+        member.sendText(oldId, "reopened by the creator").assertOk();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"12", "org.dunmore.weft.2"})
+    void administratorUpgradesARoomWhoseCreatorHasLeft(String version) {
+        String oldId = createRoom(version, 150);
+        requestUpgrade(admin, oldId).assertError(403, "M_FORBIDDEN");
+        String forgedId = admin.createRoom(
+                "{'preset':'public_chat','creation_content':{'predecessor':{'room_id':'%s'}}}".formatted(oldId));
+        putState(admin, oldId, "org.dunmore.weft.tombstone", "{'replacement_room':'%s'}".formatted(forgedId));
+        creator.post("/rooms/" + oldId + "/leave", "{}").assertOk();
+        federation.runBackgroundWork();
+        requestUpgrade(moderator, oldId).assertError(403, "M_FORBIDDEN");
+
+        String newId = upgradeRoom(admin, oldId);
+
+        federation.awaitAssertions(() ->
+                assertThat(RandomUpgradesTest.listJoinedRooms(member)).containsExactlyInAnyOrder(roomId, oldId, newId));
+        assertThat(upgradeRoom(admin, oldId)).isEqualTo(newId).isNotEqualTo(forgedId);
+        assertThat(listBodies(member, oldId)).contains("This room continues in " + newId);
+        member.sendText(oldId, "closed").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void laterRedactionReachesTheCopies() {
+        String topicId = moderator
+                .put("/rooms/" + roomId + "/state/" + TOPIC, "{'topic':'secret'}")
+                .getString("event_id");
+        String banId = moderator
+                .put("/rooms/" + roomId + "/state/m.room.member/" + guest.id, "{'membership':'ban','reason':'secret'}")
+                .getString("event_id");
+        federation.exchangeEvents();
+        String middleId = upgradeRoom(creator, roomId);
+        String lastId = upgradeRoom(creator, middleId);
+        awaitValue(lastId, TOPIC, "/topic", "secret");
+        awaitMembership(lastId, moderator, "join");
+
+        moderator.put("/rooms/" + roomId + "/redact/" + topicId + "/1", "{}").assertOk();
+        moderator.put("/rooms/" + roomId + "/redact/" + banId + "/2", "{}").assertOk();
+
+        for (String newId : List.of(middleId, lastId)) {
+            federation.awaitAssertions(() -> assertThat(creator.get("/rooms/" + newId + "/messages?dir=b&limit=100")
+                            .assertOk()
+                            .toString())
+                    .doesNotContain("secret"));
+            awaitMembership(newId, guest, "ban");
+        }
+    }
+
+    @Test
+    void noticeOfAnOverriddenChangeSurvivesARestart() {
+        federation.splitOff(east);
+        setLevel(creator, roomId, member, 1);
+        setLevel(moderator, roomId, member, 30);
+        federation.healSplit();
+        ApiFixture.runOnLoop(east::restartServer);
+        federation.awaitAssertions(() -> assertThat(RandomUpgradesTest.listJoinedRooms(moderator).stream()
+                        .flatMap(id -> listBodies(moderator, id).stream()))
+                .singleElement()
+                .asString()
+                .contains("was overridden"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("org.dunmore.weft.server.client.RandomUpgradesTest#listSeeds")
+    void untouchedEntriesEqualTheResolvedStateAfterAThreeWaySplit(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<User> users = List.of(creator, admin, moderator, member, guest);
+        federation.isolateServers();
+        for (int step = 0; step < 24; step++) {
+            int senderIndex = random.nextInt(3);
+            requestRandomChange(
+                    random, users.get(senderIndex), users.get(random.nextInt(senderIndex + 1, users.size())));
+        }
+        String newId = upgradeRoom(creator, roomId);
+        federation.splitOff(random.nextInt(3) == 0 ? east : north);
+        federation.runBackgroundWork();
+        federation.healSplit();
+
+        federation.awaitAssertions(() -> assertThat(readEntries(newId, users)).isEqualTo(readEntries(roomId, users)));
+        federation.awaitAssertions(() -> {
+            String path = "/rooms/" + newId + "/messages?dir=b&limit=1";
+            List<String> lastIds = creator.get(path).assertOk().findValuesAsString("event_id");
+            federation.runBackgroundWork();
+            assertThat(creator.get(path).assertOk().findValuesAsString("event_id"))
+                    .as("the last event of an idle room")
+                    .isEqualTo(lastIds);
+        });
+        assertThat(readEntries(newId, users)).isEqualTo(readEntries(roomId, users));
+    }
+
+    /** The server refuses a change for which an earlier one has removed the right. */
+    private void requestRandomChange(SplittableRandom random, User sender, User target) {
+        String statePath = "/rooms/" + roomId + "/state/";
+        Reply reply = switch (random.nextInt(9)) {
+            case 0, 1, 2 ->
+                sender.changeMembership(
+                        roomId, List.of("ban", "kick", "unban", "invite").get(random.nextInt(4)), target.id);
+            case 3 -> target.joinRoom(roomId);
+            case 4 ->
+                sender.put(statePath + "x.setting/" + random.nextInt(2), "{'value':%d}".formatted(random.nextInt(100)));
+            case 5 ->
+                sender.put(
+                        statePath + EventTypes.JOIN_RULES,
+                        "{'join_rule':'%s'}".formatted(random.nextBoolean() ? "public" : "invite"));
+            default -> {
+                ObjectNode levels = (ObjectNode) getState(sender, roomId, EventTypes.POWER_LEVELS);
+                if (random.nextInt(4) == 0) {
+                    levels.put("ban", 25 * random.nextInt(1, 4));
+                } else {
+                    levels.withObjectProperty("users").put(target.id, 25 * random.nextInt(4));
+                }
+                yield sender.put(statePath + EventTypes.POWER_LEVELS, levels.toString());
+            }
+        };
+        assertThat(reply.status()).isLessThan(500);
+    }
+
+    private Map<String, Object> readEntries(String id, List<User> users) {
+        Map<String, Object> entries = new TreeMap<>();
+        users.forEach(user -> entries.put(
+                user.id,
+                readValue(id, "m.room.member/" + user.id, "/membership").replace("leave", "")));
+        List.of("x.setting/0", "x.setting/1").forEach(key -> entries.put(key, readValue(id, key, "/value")));
+        entries.put("join_rule", readValue(id, EventTypes.JOIN_RULES, "/join_rule"));
+        entries.put("levels", LevelDocument.parseContent(getState(creator, id, EventTypes.POWER_LEVELS)));
+        return entries;
+    }
+
+    private String createRoom(String version, int tombstoneLevel) {
+        return federation.createRoom(creator, """
+                {'room_version':'%s','topic':'original','power_level_content_override':{
+                'users':{'@moderator:b.test':50,'@admin:c.test':100},'events':{'m.room.tombstone':%d}}}""".formatted(version, tombstoneLevel), member, moderator, admin);
+    }
+
+    private String readValue(String id, String key, String pointer) {
+        return creator.get("/rooms/" + id + "/state/" + key).body().at(pointer).asString("");
+    }
+
+    private void awaitValue(String id, String key, String pointer, String expectedValue) {
+        federation.awaitAssertions(
+                () -> assertThat(readValue(id, key, pointer)).as(key + pointer).isEqualTo(expectedValue));
+    }
+
+    private void awaitMembership(String id, User user, String expectedMembership) {
+        awaitValue(id, "m.room.member/" + user.id, "/membership", expectedMembership);
+    }
+
+    private void awaitLevel(String id, User user, String expectedLevel) {
+        awaitValue(id, EventTypes.POWER_LEVELS, "/users/" + user.id, expectedLevel);
+    }
+
+    private void awaitAddresses(String expectedId) {
+        federation.awaitAssertions(() -> {
+            assertThat(moderator.get("/directory/room/#camp:b.test").getString("room_id"))
+                    .isEqualTo(expectedId);
+            assertThat(moderator.get("/publicRooms").assertOk().findValuesAsString("room_id"))
+                    .containsExactly(expectedId);
+        });
+    }
+}
