@@ -14,13 +14,36 @@ So a restart, a restore, a heal, a bundle and the upgrade of an outdated server 
 |---|---|---|
 | What admits a member? | An authorization rule that reads the old room; invites only in private rooms; invites always | Always. A verdict must not depend on another room, and a bundle carries even a public room only to an invitee. It costs two events a member |
 | Who copies a concurrent ban? | The upgrader's server; the sender's | Both, because either can be gone or outdated. If both copy at once, the timeline has the ban twice |
-| How is a change copied only once? | A local record; a mark in the copy | The mark, which survives a wipe and is seen by the other copier. A local record also keeps a refusal final, so that a later promotion does not revive an old attempt |
+| How is a change copied only once? | A local record; a mark in the copy | The mark, which survives a wipe and is seen by the other copier |
 | Whose right counts? | That in the old room; that in the new room | The new room's. A fork of the old room can always claim to precede a demotion |
 | How is the old room closed? | Raise `events_default` and `invite`, as the specification suggests; only `events_default` | Only that, with the level for redactions kept. A raised threshold cancels the concurrent invites and redactions that the upgrade must keep |
 | Which of two new rooms remains? | The winner of the tombstone's resolution; the lower room ID | The ID. A third side can reverse a resolution, and two servers would then point the rooms at each other |
 | Are concurrent messages copied? | Yes; no | No. Members stay in the old room, where the messages arrive with their IDs, relations and redactions. Clients that hide an old room show them only on request |
 
-Level changes are copied event by event, not from the merged state: in the old versions, the event that closes the room can itself drop a concurrent promotion.
+## Copies follow the resolved state
+
+The first design copied each late event once, and kept a local record of it. Independent tests found six faults, most with one cause: a copy was irreversible while its original could still be canceled.
+
+| Option | Verdict |
+|---|---|
+| Copy only when the original is final | Needs a proof that no unseen event exists |
+| Let the new room's resolution read the old room | A verdict would depend on a room that a later member does not hold |
+| Undo a copy on a cancellation event | Misses restores, and the earlier versions, which have no cancellations |
+| Compute each entry from the stored rooms, and write the difference | Built |
+
+The value of an entry is the merge of the old room's resolved write with the last write of a user in the new room. The one that knew the other wins, and otherwise the more restrictive.
+Letting a user's write always win would be simpler, but would lose a concurrent ban of a user who was invited in the new room. Four details follow:
+
+- **Knowledge is in the room.** A late level or kick gets a marked event even if it changes nothing. So a later promotion follows it, also for a restored server.
+- **A copy names its basis,** the newest state events of the old rooms. A server that lacks one does not revise it. Otherwise a server that has the cancellation and one that lacks it would alternate.
+- **A refusal needs no record.** It reads the lowest level and any removal that users ever gave the sender in the new room, so a later promotion revives nothing.
+- **Levels merge by entry in every version.** In the earlier ones, the event that closes the room can displace a concurrent promotion from the resolved document.
+
+What a user does in the new room with a right that is later undone stays. Canceling it needs the second option.
+
+A member once stayed invited for 30 s. A move was recorded as finished with its join, which a concurrent join rule can cancel; a copied invite now repeats the move. That reproduces the symptom, but the one observed run left no trace that proves this cause.
+
+A room whose creators have left can never accept an `m.room.tombstone`, because verdicts are frozen. Lowering the level when the last creator leaves would not help existing rooms, and a default of 100 would let an administrator displace a present creator. So such a room gets another event type.
 
 ## Mistakes
 
@@ -29,7 +52,7 @@ Level changes are copied event by event, not from the merged state: in the old v
 - I blamed two lost promotions in `RandomUpgradesTest` on the old version's merge. One had another cause: it followed an automatic tombstone that its sender had not seen. Users' levels are now copied after a tombstone too.
 - The old versions do drop one of two concurrent promotions by themselves. The test exempts a promotion only if the upgrading server held it and the old room had already dropped it.
 
-## Cost
+## Cost of the first design
 
 Three servers on loopback, a private room, single runs on a shared machine with a load of about 20 on 32 cores. Two clients sent to another room meanwhile, and one polled the member list.
 

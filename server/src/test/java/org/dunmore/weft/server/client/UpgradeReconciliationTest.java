@@ -268,7 +268,12 @@ class UpgradeReconciliationTest {
                 readValue(id, "m.room.member/" + user.id, "/membership").replace("leave", "")));
         List.of("x.setting/0", "x.setting/1").forEach(key -> entries.put(key, readValue(id, key, "/value")));
         entries.put("join_rule", readValue(id, EventTypes.JOIN_RULES, "/join_rule"));
-        entries.put("levels", LevelDocument.parseContent(getState(creator, id, EventTypes.POWER_LEVELS)));
+        ObjectNode levels = (ObjectNode) getState(creator, id, EventTypes.POWER_LEVELS);
+        if (id.equals(roomId)) {
+            // These entries close the old room.
+            levels.put("events_default", 0).withObjectProperty("events").remove(EventTypes.REDACTION);
+        }
+        entries.put("levels", LevelDocument.parseContent(levels));
         return entries;
     }
 
