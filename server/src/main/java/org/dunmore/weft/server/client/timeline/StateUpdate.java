@@ -39,6 +39,9 @@ final class StateUpdate {
     /** More state than this follows in the next responses. */
     private static final int MAX_BYTES = 1 << 20;
 
+    /** The separate limit for the member events of a page's senders: 1 KiB for each event of the longest page. */
+    private static final int MAX_SENDER_BYTES = RoomUpdate.MAX_PAGE_LENGTH << 10;
+
     /** A rendered event exceeds its content by more than this. */
     private static final int MIN_EVENT_BYTES = 150;
 
@@ -68,6 +71,7 @@ final class StateUpdate {
     private final Int2IntMap eventIndexesByPosition = new Int2IntOpenHashMap(0);
     private final Map<List<String>, Integer> removedPositionsByKey = new LinkedHashMap<>();
     private final List<RenderedEvent> renderedEvents = new ArrayList<>();
+    private final Set<String> senderIds = new HashSet<>();
     private int correctionPosition = RoomCursor.NONE;
     private int resumePosition = RoomCursor.NONE;
     private boolean hasAllMembers;
@@ -327,37 +331,49 @@ final class StateUpdate {
     void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
         // A client with all members lacks only the events that a later part of the log replaces.
         StateGraph graph = room.getStateGraph();
-        if (hasAllMembers && graph.getEvent(graph.getCommittedEventCount() - 1).getPosition() < endPosition) {
+        boolean holdsAllMembers = hasAllMembers && resumePosition == RoomCursor.NONE && eventIndexesByPosition.isEmpty();
+ if (holdsAllMembers && graph.getEvent(graph.getCommittedEventCount() - 1).getPosition() < endPosition) {
             return;
         }
         for (String userId : userIds.get()) {
+ senderIds.add(userId);
             StateEvent member = target.get(EventTypes.MEMBER, userId);
             // If the current event is yet to follow, the one that it replaced has the sender's name until then.
             StateEvent earlier = member == null || eventIndexesByPosition.containsKey(reader.getShownPosition(member))
                     ? null
                     : member.skipInLineage(event -> event.getPosition() >= endPosition);
             if (earlier != null
-                    && (earlier.equals(member) ? !hasAllMembers : earlier.getMembership() == Membership.JOIN)) {
+                    && (earlier.equals(member) ? mayLackMember(earlier) : earlier.getMembership() == Membership.JOIN)) {
                 addEventBelow(earlier, endPosition);
             }
         }
     }
 
+    private boolean mayLackMember(StateEvent member) {
+        return !hasAllMembers || (resumePosition != RoomCursor.NONE && member.getPosition() >= resumePosition);
+    }
+
     /** Renders the added events, and returns the cursor of a client that has received them. */
     RoomCursor.StateCursor renderEvents() {
         int byteCount = 0;
-        int[] positions = eventIndexesByPosition.keySet().toIntArray();
+ int senderByteCount = 0;
+ int[] positions = eventIndexesByPosition.keySet().toIntArray();
         // A decline is in the order of its invite, so that the next response can resume at that position.
         IntArrays.unstableSort(
                 positions,
                 (left, right) -> Integer.compare(eventIndexesByPosition.get(left), eventIndexesByPosition.get(right)));
         for (int position : positions) {
             StateEvent event = room.getStateGraph().getEvent(eventIndexesByPosition.get(position));
-            if (byteCount < MAX_BYTES || isEssential(event)) {
+            boolean isSender = event.getType().equals(EventTypes.MEMBER) && senderIds.contains(event.getStateKey());
+            if ((isSender ? senderByteCount < MAX_SENDER_BYTES : byteCount < MAX_BYTES) || isEssential(event)) {
                 RenderedEvent rendered = event.equals(target.get(EventTypes.POWER_LEVELS, ""))
                         ? reader.readStateEvent(target, event)
                         : reader.readStateEvent(position);
-                byteCount += rendered.json().length;
+                if (isSender) {
+ senderByteCount += rendered.json().length;
+ } else {
+ byteCount += rendered.json().length;
+ }
                 addRenderedEvent(rendered);
             } else {
                 lowerResumePosition(event.getPosition());

@@ -65,11 +65,7 @@ class SenderNameTest extends TwoServerRoom {
         IntStream.range(0, 8).forEach(index -> west.getUser("admin" + index).joinRoom(room));
         setName("Night Nurse");
         creator.sendTexts(room, "earlier", 30);
-        SyncClient client = new SyncClient(
-                alice,
-                room,
-                TestUser.encodeFilter(
-                        "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
+        SyncClient client = createGaplessLazyClient();
         String memberKey = EventTypes.MEMBER + "/" + bob.id();
         assertThat(client.stateByKey).doesNotContainKey(memberKey);
         List<String> texts = bob.sendTexts(room, "x".repeat(1000), 1500);
@@ -81,6 +77,38 @@ class SenderNameTest extends TwoServerRoom {
         assertThat(listNames(client.lastRoom.at("/state/events"))).containsExactly("Night Nurse");
         client.catchUp();
         client.assertStateIsCurrent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void longBacklogHasTheSendersJoinBeyondOneMebibyteOfMembers(boolean leaves) {
+        for (int index = 0; index < 80; index++) {
+            TestUser user = west.getUser("admin" + index);
+            user.joinRoom(room);
+            user.setState(room, EventTypes.MEMBER, user.id(), "{'membership':'join','note':'" + "x".repeat(30_000) + "'}");
+        }
+        setName("Night Nurse");
+        creator.sendTexts(room, "earlier", 30);
+        SyncClient client = createGaplessLazyClient();
+        client.catchUp();
+        assertThat(client.stateByKey).doesNotContainKey(EventTypes.MEMBER + "/" + bob.id());
+        List<String> texts = bob.sendTexts(room, "x".repeat(1000), 1500);
+        if (leaves) {
+            changeMember("leave");
+        }
+        healServers();
+
+        client.syncOnce();
+
+        assertThat(client.getTexts()).contains(texts.getFirst());
+        assertThat(listNames(client.lastRoom.at("/state/events"))).containsExactly("Night Nurse");
+        assertThat(client.lastRoom.at("/state/events").size()).isBetween(30, 45);
+        client.catchUp();
+        client.assertStateIsCurrent();
+    }
+
+    private SyncClient createGaplessLazyClient() {
+        return new  SyncClient(alice, room, TestUser.encodeFilter("{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
     }
 
     private void setName(String name) {
