@@ -51,6 +51,10 @@ That was wrong in one point. The origin can ask, and a running top-level server 
 | The origin alone after a timeout | By reading, it erases although a reachable honest member holds the demotion |
 | **A member's request, after a quarantine of unanswered pulls** | Chosen. The origin must hold the redaction. `ErasureEvidenceTest.bannedOrigin…` has the cases |
 
+At first every answer counted, so a top-level server that had left kept the text for ever. An answer now says whether its source still judges redactions.
+"Is joined" alone would erase although a reachable server holds the moderator's demotion, so a departed source also says yes if it holds a revocation that the origin may lack.
+It may not hold the redaction, so another moderator's demotion counts too. That errs toward keeping the text.
+
 Members without a moderator ask after two quarantines and judge only then, so that a large room sends few requests.
 
 An origin that left before the redaction still needs a top-level server, as at 1b6777a5. It knows no later state, so a moderator of its last state may have been demoted years ago, in full view of every member.

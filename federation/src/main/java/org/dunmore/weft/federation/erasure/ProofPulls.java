@@ -114,12 +114,15 @@ final class ProofPulls implements PullTopic {
         List<ProofEntry> proofs = ErasureEvents.readProofList(answer);
         ProofPullRequest.Cursor nextCursor = ProofPullRequest.Cursor.read(answer);
         boolean hasNextPage = answer.readBoolean();
+ boolean judgesRedactions = answer.readBoolean();
         int pageCount = 1 + Objects.requireNonNullElse(pageCounts.remove(source), 0);
         Room room = context.rooms().findRoom(source.roomId());
         if (room == null) {
             return false;
         }
-        timeouts.recordAnswer(source);
+        if (judgesRedactions) {
+ timeouts.recordAnswer(source);
+}
         if (!receivedProofs.applyProofs(source.roomId(), proofs)) {
             jobs.addJob(new PostponedPull(pulls, source));
             return false;
@@ -178,7 +181,7 @@ final class ProofPulls implements PullTopic {
             return List.of();
         }
         ProofResponder responder =
-                room == null ? null : new ProofResponder(index, room, requester.serverName(), request);
+                room == null ? null : new ProofResponder(index, room, context.getServerName(), requester.serverName(), request);
         if (responder == null || responder.findLastHeadPosition() < 0) {
             return List.of(ProofResponder.createEmptyAnswer(request));
         }

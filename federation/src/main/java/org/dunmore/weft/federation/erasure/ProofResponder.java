@@ -1,5 +1,9 @@
 package org.dunmore.weft.federation.erasure;
 
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.state.StateEvent;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -13,10 +17,14 @@ import org.dunmore.weft.core.graph.Room;
 
 /** Answers one pull of proofs, for the events that the requester's heads show it to hold. */
 final class ProofResponder {
+    /** Bounds the states that one request reads. Further power events count as a revocation. */
+    private static final int MAX_POWER_EVENT_COUNT = 64;
+
     private final ProofIndex index;
     private final Room room;
     private final String requesterName;
     private final EventSet heldEvents;
+ private final boolean judgesRedactions;
 
     /** The positions of the requester's heads, with -1 for each that this server lacks. */
     private final int[] headPositions;
@@ -24,7 +32,7 @@ final class ProofResponder {
     private ProofPullRequest request;
     private boolean hasNextPage = true;
 
-    ProofResponder(ProofIndex index, Room room, String requesterName, ProofPullRequest request) {
+    ProofResponder(ProofIndex index, Room room, String serverName, String requesterName, ProofPullRequest request) {
         this.index = index;
         this.room = room;
         this.requesterName = requesterName;
@@ -36,11 +44,12 @@ final class ProofResponder {
                 .filter(position -> position >= 0)
                 .mapToObj(room::getEvent)
                 .forEach(heldEvents::add);
+ judgesRedactions = room.getServers().isJoined(serverName) || holdsMissingRevocation();
     }
 
     /** The answer for an unknown room, and for a requester that names none of its events. */
     static byte[] createEmptyAnswer(ProofPullRequest request) {
-        return encodeAnswer(request, List.of(), ProofPullRequest.Cursor.START, false);
+        return encodeAnswer(request, List.of(), ProofPullRequest.Cursor.START, false, false);
     }
 
     /** Returns the highest position of a head of the requester, or -1 if this server has none. */
@@ -63,7 +72,7 @@ final class ProofResponder {
                 new ProofIndex.Holdings(heldEvents::contains, heldEvents::contains));
         hasNextPage = page.hasNextPage();
         ProofPullRequest.Cursor nextCursor = createCursor(page.nextPosition());
-        byte[] answer = encodeAnswer(request, page.proofs(), nextCursor, hasNextPage);
+        byte[] answer = encodeAnswer(request, page.proofs(), nextCursor, hasNextPage, judgesRedactions);
         request = new ProofPullRequest(request.headWords(), nextCursor);
         return answer;
     }
@@ -72,9 +81,41 @@ final class ProofResponder {
             ProofPullRequest request,
             List<ProofEntry> proofs,
             ProofPullRequest.Cursor nextCursor,
-            boolean hasNextPage) {
+            boolean hasNextPage, boolean judgesRedactions) {
         ByteWriter out = ErasureEvents.writeProofList(proofs, new ByteWriter().writeLong(request.computeHash()));
-        return nextCursor.write(out).writeBoolean(hasNextPage).toByteArray();
+        return nextCursor.write(out).writeBoolean(hasNextPage).writeBoolean(judgesRedactions).toByteArray();
+    }
+
+    /** Returns whether the requester may lack an event that takes the right to redact from a user other than its sender. */
+    private boolean holdsMissingRevocation() {
+        StateGraph graph = room.getStateGraph();
+        List<StateEvent> missingEvents = IntStream.range(0, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .filter(event -> event.isPowerEvent() && !heldEvents.contains(room.getEvent(event.getPosition())))
+                .limit(MAX_POWER_EVENT_COUNT + 1)
+                .toList();
+        return missingEvents.size() > MAX_POWER_EVENT_COUNT || missingEvents.stream().anyMatch(this::mayRevokeRedactRight);
+    }
+
+    private boolean mayRevokeRedactRight(StateEvent event) {
+        PowerLevels before = room.getState(event.getFrontierBefore()).getPowerLevels();
+        PowerLevels after = room.getState(event.getFrontierAfter()).getPowerLevels();
+        return switch (event.getType()) {
+            case EventTypes.JOIN_RULES -> false;
+            case EventTypes.MEMBER -> before.permitsRedaction(event.getStateKey());
+            case EventTypes.POWER_LEVELS -> {
+                long levelBefore = getRedactionLevel(before);
+                long levelAfter = getRedactionLevel(after);
+                yield before.getDefaultUserLevel() >= levelBefore
+                        || before.listUsersAbove(levelBefore - 1).stream()
+                                .anyMatch(userId -> !userId.equals(event.getSender()) && after.getUserLevel(userId) < levelAfter);
+            }
+            default -> true;
+        };
+    }
+
+    private static long getRedactionLevel(PowerLevels levels) {
+        return Math.max(levels.getRedactLevel(), levels.getRequiredLevel(EventTypes.REDACTION, false));
     }
 
     private int findHeadPosition(long headWord) {

@@ -14,7 +14,8 @@ import org.dunmore.weft.federation.wire.Message.PullSubject;
 
 /**
  * Measures for how long no top-level server has answered the pulls of a departed origin that holds a waiting redaction.
- * One that answers decides on the redaction. After a quarantine without an answer, the other members do.
+ * One that answers decides on the redaction, unless it has left and holds no revocation that the origin lacks. After a
+ * quarantine without such an answer, the other members do.
  */
 final class TopLevelTimeouts {
     private final NodeContext context;

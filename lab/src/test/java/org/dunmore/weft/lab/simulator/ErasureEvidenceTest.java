@@ -103,6 +103,26 @@ class ErasureEvidenceTest {
         assertThat(List.of(ORIGIN, RELAY)).allMatch(this::isErased);
     }
 
+    /** The creator appoints a successor and leaves after the ban. Its server then reaches only the origin. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50})
+ void departedTopLevelServerPreventsTheErasureOnlyIfItHoldsADemotion(int moderatorLevel) {
+        fixture.splitNetwork(CREATOR);
+        // The origin may read no event that follows this ban.
+ fixture.setMembership(CREATOR, ORIGIN, "ban");
+ simulation.awaitResult(fixture.getUser(CREATOR).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(MODERATOR), moderatorLevel, fixture.getUser(RELAY), 100)));
+        deliverBanByRelay();
+        fixture.getServer(CREATOR).start();
+        EventId leave = fixture.setMembership(CREATOR, CREATOR, "leave");
+
+        fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(CREATOR, MODERATOR, RELAY));
+        awaitQuarantine();
+        awaitQuarantine();
+
+        assertThat(fixture.hasEvent(ORIGIN, leave)).isFalse();
+        assertThat(isErased(ORIGIN)).isEqualTo(moderatorLevel > 0);
+    }
+
     /** The moderator's server never receives its demotion, and keeps requesting the proof. */
     @Test
     void bannedOriginSignsForNoMemberWhileATopLevelServerAnswers() {
