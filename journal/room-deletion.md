@@ -26,5 +26,5 @@ A caller that deletes a room with own events must also handle these, its pending
 The rules are in [docs/invites.md](../docs/invites.md#copies-without-a-join). Deleting at every failure would keep a large room from ever crossing a link that fails often, so a retryable failure keeps the copy for 6 hours. That figure is a judgment, not a measurement.
 
 Staging every unmarked room of an old bundle would avoid the import. But a member's bundle of that release can carry an invite only as an event of the room, and a recovering server needs its own events.
-So a room is staged only if its writer has reported a pending invite and, after a loss, its heads name no missing event that may be this server's. Any other is imported and then judged.
+So a room is staged only if its writer has reported a pending invite, or the bundle carries one, and, after a loss, its heads name no missing event that may be this server's. Any other is imported and then judged.
 A former member keeps all of it: the log cannot drop a suffix, and the bundle's signatures may cover its own events' past only together with later events.

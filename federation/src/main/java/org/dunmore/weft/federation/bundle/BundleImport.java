@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.bundle;
 
+import org.dunmore.weft.federation.invite.InviteBundles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -69,6 +70,9 @@ public final class BundleImport {
 
     /** The listed rooms, without those that are only staged. */
     private final Set<RoomId> listedRoomIds = new LinkedHashSet<>();
+
+    /** The rooms whose invites were pending when an earlier release wrote the bundle. They may have ended since. */
+    private final Set<RoomId> invitedRoomIds = new LinkedHashSet<>();
 
     private @Nullable String writerName;
 
@@ -258,8 +262,12 @@ public final class BundleImport {
             }
             case Message.InviteReport report -> countInvite(bundles.inviteBundles.applyReport(writer, report));
             case Message.InviteDecline decline -> bundles.inviteBundles.applyDecline(decline);
-            case Message.InviteMessage _
-            when !hasInviteRequest -> countInvite(bundles.receipts.applyOnce(writer, message));
+            case Message.InviteMessage invite when !hasInviteRequest -> {
+                countInvite(bundles.receipts.applyOnce(writer, message));
+                if (InviteBundles.isPendingInvite(message) && invitedRoomIds.size() < MAX_ROOMS) {
+                    invitedRoomIds.add(invite.roomId());
+                }
+            }
             case ErasureRequest request -> {
                 finishRoom();
                 bundles.erasureReceipts.storeReceipt(
@@ -309,7 +317,7 @@ public final class BundleImport {
         return hasInviteRequest
                 ? precedesInvitedRoom
                 : repeatedHeads == null
-                        && bundles.inviteBundles.hasPendingReport(writer, roomId)
+                        && (invitedRoomIds.contains(roomId) || bundles.inviteBundles.hasPendingReport(writer, roomId))
                         && !(bundles.recovery.mayLackEvents(roomId) && mayReturnOwnEvents(room, heads.heads()));
     }
 

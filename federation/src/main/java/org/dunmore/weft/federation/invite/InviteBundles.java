@@ -83,6 +83,12 @@ public final class InviteBundles {
                 .anyMatch(report -> report.getRoomId().equals(roomId));
     }
 
+    /** Returns whether {@code message} of an earlier release describes an invite, and not its withdrawal. */
+    public static boolean isPendingInvite(Message message) {
+        return message instanceof Message.InviteUpdate
+                || (message instanceof Invite invite && StrippedState.isInvite(invite.strippedState().getLast()));
+    }
+
     public InviteStatus applyLegacyMessage(String writerName, Message message) {
         return invites.legacyInbox.applyMessage(writerName, message, true);
     }

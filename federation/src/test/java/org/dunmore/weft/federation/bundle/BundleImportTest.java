@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.bundle;
 
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.event.EventId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,13 +86,7 @@ class BundleImportTest implements TimeSource {
                 .map(Message.Invite.class::cast)
                 .findFirst()
                 .orElseThrow();
-        List<BundleRecord> legacyRecords = records.stream()
-                .filter(record -> switch (findMessage(record)) {
-                    case Message.Pull _, Message.InviteReport _ -> false;
-                    case Message.Invite _ -> repeatsInvite;
-                    case null, default -> true;
-                })
-                .toList();
+        List<BundleRecord> legacyRecords = selectLegacyRecords(records, repeatsInvite);
         importRecords(node, legacyRecords, true);
         runNode(node, 120_000);
         assertThat(node.getRecovery().mayLackEvents(invite.roomId())).isTrue();
@@ -98,10 +94,7 @@ class BundleImportTest implements TimeSource {
         assertThat(node.getRooms().getRooms()).hasSize(repeatsInvite ? 0 : 1);
 
         if (isWithdrawn) {
-            Message withdrawal = new Message.Invite(
-                    invite.roomId(), invite.eventId(), List.of(createMemberBody("@b:recipient", "leave")));
-            importRecords(
-                    node, List.of(records.getFirst(), BundleRecord.fromMessage(withdrawal), records.getLast()), true);
+            importWithdrawal(node, invite.roomId(), invite.eventId());
         } else {
             node.declineInvite("@b:recipient", invite.roomId());
         }
@@ -115,6 +108,38 @@ class BundleImportTest implements TimeSource {
         runNode(node, 60_000);
         assertThat(node.getReplicatedStore().listKeys(Table.TAIL_ROWS.createKey()))
                 .isEmpty();
+    }
+
+    @Test
+    void formerMemberKeepsNoLaterHistoryFromALateBundleOfAnEarlierRelease() {
+        Node writerNode = createNode(writer);
+        Room room = writerNode.getRooms().createRoom("@a:writer", "{}".getBytes(UTF_8));
+        writerNode.getRooms().authorEvent(room, createMemberBody("@a:writer", "join"));
+        writerNode.getRooms().authorEvent(room, createMemberBody("@b:recipient", "invite"));
+        Node node = createNode(recipient);
+        importRecords(node, selectLegacyRecords(exportRecords(writerNode), false), true);
+        Room copy = node.getRooms().findRoom(room.getId());
+        for (String membership : List.of("join", "leave")) {
+            node.getRooms().authorEvent(copy, new EventBody("@b:recipient", EventTypes.MEMBER, "@b:recipient", createMemberBody("@b:recipient", membership).content()));
+        }
+        BundleImport returnBundle = writerNode.getBundles().startImport();
+        exportChunks(node, writer).forEach(returnBundle::addBytes);
+        while (returnBundle.runSlice()) {
+            writerNode.poll();
+        }
+        assertThat(returnBundle.finishImport().newEventCount()).isEqualTo(2);
+        int formerLength = copy.getLength();
+        writerNode.getRooms().authorEvent(room, new EventBody("@a:writer", EventTypes.MESSAGE, null, "{}".getBytes(UTF_8)));
+        EventId inviteId = writerNode.getRooms().authorEvent(room, createMemberBody("@b:recipient", "invite")).getId();
+        List<BundleRecord> lateRecords = selectLegacyRecords(exportRecords(writerNode), true);
+        assertThat(lateRecords).anyMatch(record -> record.type() == BundleRecord.PACK);
+        importWithdrawal(node, room.getId(), inviteId);
+
+        importRecords(node, lateRecords, true);
+        runNode(node, 2000);
+
+        assertThat(copy.getLength()).isEqualTo(formerLength);
+        assertThat(node.getReplicatedStore().listKeys(Table.BUNDLE_ROOMS.createKey())).isEmpty();
     }
 
     @Override
@@ -133,20 +158,42 @@ class BundleImportTest implements TimeSource {
         Room room = node.getRooms().createRoom("@a:writer", "{}".getBytes(UTF_8));
         node.getRooms().authorEvent(room, createMemberBody("@a:writer", "join"));
         node.getRooms().authorEvent(room, createMemberBody("@b:recipient", "invite"));
+        return exportRecords(node);
+    }
+
+    private static Stream<byte[]> exportChunks(Node node, ServerIdentity target) {
         node.poll();
-        BundleExport export = node.getBundles()
-                .startExport("recipient", recipient.certificate().encoded(), false);
-        RecordReader reader = new RecordReader(recipient.signingKey());
+        BundleExport export = node.getBundles().startExport(target.certificate().name(), target.certificate().encoded(), false);
         for (Effect effect : node.drainEffects()) {
             if (effect instanceof Effect.Sync sync) {
                 node.onSynced(sync.token());
             }
         }
-        Stream.generate(export::readChunk).takeWhile(Objects::nonNull).forEach(reader::addBytes);
+        return Stream.generate(export::readChunk).takeWhile(Objects::nonNull);
+    }
+
+    private List<BundleRecord> exportRecords(Node node) {
+        RecordReader reader = new RecordReader(recipient.signingKey());
+        exportChunks(node, recipient).forEach(reader::addBytes);
         return Stream.generate(reader::readRecord)
                 .takeWhile(Objects::nonNull)
                 .filter(record -> record.type() != BundleRecord.INVITED_ROOM)
                 .toList();
+    }
+
+    private static List<BundleRecord> selectLegacyRecords(List<BundleRecord> allRecords, boolean includesInvites) {
+        return allRecords.stream()
+                .filter(record -> switch (findMessage(record)) {
+                    case Message.Pull _, Message.InviteReport _ -> false;
+                    case Message.Invite _ -> includesInvites;
+                    case null, default -> true;
+                })
+                .toList();
+    }
+
+    private void importWithdrawal(Node node, RoomId roomId, EventId inviteId) {
+        Message withdrawal = new Message.Invite(roomId, inviteId, List.of(createMemberBody("@b:recipient", "leave")));
+        importRecords(node, List.of(records.getFirst(), BundleRecord.fromMessage(withdrawal), records.getLast()), true);
     }
 
     private void runNode(Node node, long durationMillis) {
