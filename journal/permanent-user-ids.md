@@ -22,6 +22,9 @@ The first plan ignored all other fields. That would have given an account that f
 That missed a room which the account had joined again, where `history_visibility: joined` gave it the period of the earlier membership. So `ReadAccess` ignores the user's member events up to the newest ended one.
 The list has only each room's last join, which is why a test of each event's own ID is not enough. Data formats up to 5 recorded no reactivation, so nothing distinguishes their two holders from one user who left and joined again.
 
+The list also lacks a join that a data loss had removed at the reactivation. Format 6 ended such a join because it did not list the last deactivation's ID. `LegacyReactivation` keeps that rule, and the present holder's joins keep listing the IDs.
+A lost invite, and a lost join that is erased, list no ID. Format 6 compared their timestamps with the time of the reactivation. They now end only if a later member event of the user does.
+
 ## When the leave is written after a restore
 
 A leave is concurrent with the user's lost events, and cancels their redactions and invites.

@@ -12,9 +12,11 @@ import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
@@ -73,6 +75,23 @@ public final class Room {
     /** Returns the small integer that stands for this room in keys of this server's store. */
     public int getNumber() {
         return number;
+    }
+
+    /** Returns the position of the newest member event of an earlier holder of the account {@code userId}, or -1. */
+    public int findLastEndedPosition(String userId) {
+        return registry.findLastEndedPosition(this, userId);
+    }
+
+    /** Returns whether the current member event of {@code userId} is that of the account's earlier holder. */
+    public boolean hasEndedMembership(String userId) {
+        int position = findLastEndedPosition(userId);
+        StateEvent member = position < 0 ? null : getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null && member.getPosition() == position;
+    }
+
+    /** Returns whether the current member event of {@code userId} gives that user no access. */
+    public boolean isMemberHidden(String userId) {
+        return getRestrictions().removesUser(userId) || hasEndedMembership(userId);
     }
 
     /** Returns whether {@link RoomRegistry#deleteRoom} has removed this copy. A job that holds it must then stop. */

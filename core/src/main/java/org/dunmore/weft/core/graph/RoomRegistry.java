@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntBiFunction;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -59,6 +60,7 @@ public final class RoomRegistry {
     private final DeletedRooms deletedRooms;
     private final Map<RoomId, PendingRestrictions> restrictionsByRoom = new HashMap<>();
     private final List<Consumer<Room>> restrictionListeners = new ArrayList<>();
+    private ToIntBiFunction<Room, String> endedPositionFinder = (_, _) -> -1;
     private ObjIntConsumer<Room> importedProofListener = (_, _) -> {};
     private BiConsumer<Room, StoredEvent> mediaUriListener = (_, _) -> {};
     private int nextRoomNumber;
@@ -193,6 +195,15 @@ public final class RoomRegistry {
     /** Sets the callback for the position of each new event that arrived erased, with a proof. */
     public void setImportedProofListener(ObjIntConsumer<Room> listener) {
         importedProofListener = listener;
+    }
+
+    /** Sets the implementation of {@link Room#findLastEndedPosition}. */
+    public void setEndedPositionFinder(ToIntBiFunction<Room, String> finder) {
+        endedPositionFinder = finder;
+    }
+
+    int findLastEndedPosition(Room room, String userId) {
+        return endedPositionFinder.applyAsInt(room, userId);
     }
 
     /** Registers a callback for after {@link #setRestrictions}. */

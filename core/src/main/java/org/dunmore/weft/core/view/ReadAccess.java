@@ -21,7 +21,6 @@ public final class ReadAccess {
     private final VisibilitySettings settings;
     private final Room room;
     private final Ancestry ancestry;
-    private final EndedMemberships endedMemberships;
     private final String userId;
     private final boolean restrictedRoom;
     private final boolean followsLog;
@@ -43,24 +42,20 @@ public final class ReadAccess {
 
     /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
     ReadAccess(
-            VisibilitySettings settings,
-            Ancestry ancestry,
-            EndedMemberships endedMemberships,
-            String userId,
-            boolean restrictedRoom,
-            boolean followsLog) {
+            VisibilitySettings settings, Ancestry ancestry, String userId, boolean restrictedRoom, boolean followsLog) {
+
         this.followsLog = followsLog;
         this.settings = settings;
         room = settings.room();
         this.ancestry = ancestry;
         this.userId = userId;
         this.restrictedRoom = restrictedRoom;
-        memberEvent = room.getRestrictions().removesUser(userId)
-                ? null
-                : room.getCurrentState().get(EventTypes.MEMBER, userId);
-        departure = Memberships.findDeparture(memberEvent);
-        this.endedMemberships = endedMemberships;
-        lastEndedPosition = restrictedRoom ? endedMemberships.findLastPosition(memberEvent) : -1;
+        memberEvent =
+                room.isMemberHidden(userId) ? null : room.getCurrentState().get(EventTypes.MEMBER, userId);
+        lastEndedPosition = room.findLastEndedPosition(userId);
+        StateEvent removal = Memberships.findDeparture(memberEvent);
+        StateEvent lastJoin = removal == null ? null : removal.getReplacedEvent();
+        departure = lastJoin != null && lastJoin.getPosition() <= lastEndedPosition ? null : removal;
     }
 
     /**
@@ -68,12 +63,10 @@ public final class ReadAccess {
      * joined, as it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
      */
     public ReadAccess extendToLogPrefix() {
-        return departure == null
-                ? this
-                : new ReadAccess(settings, ancestry, endedMemberships, userId, restrictedRoom, true);
+        return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
     }
 
-    /** Returns the user's member event in the current state, unless a pending restriction removes the user. */
+    /** Returns the user's member event in the current state, unless it is {@linkplain Room#isMemberHidden hidden}. */
     public @Nullable StateEvent getMemberEvent() {
         return memberEvent;
     }

@@ -28,7 +28,6 @@ public final class RoomView {
     private final RightRevocations revocations;
     private final Redactions redactions;
     private final Retractions retractions;
-    private final EndedMemberships endedMemberships;
     private @Nullable HistoryOrder order;
     private RoomState state = RoomState.EMPTY;
     private int frontier = StateGraph.EMPTY_FRONTIER;
@@ -41,13 +40,7 @@ public final class RoomView {
 
     private boolean restricted;
 
-    RoomView(
-            KeyValueStore store,
-            Room room,
-            HistoryOrder.Tables orderTables,
-            Ancestry ancestry,
-            EndedMemberships endedMemberships) {
-        this.endedMemberships = endedMemberships;
+    RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
         this.store = store;
         this.room = room;
         shownLength = room.getLength();
@@ -99,7 +92,7 @@ public final class RoomView {
 
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
-        return new ReadAccess(visibilitySettings, ancestry, endedMemberships, userId, restricted, false);
+        return new ReadAccess(visibilitySettings, ancestry, userId, restricted, false);
     }
 
     /** Returns the event at {@code position} as a timeline shows it, or null if it is never shown. */

@@ -2,7 +2,6 @@ package org.dunmore.weft.core.view;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Set;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -15,7 +14,6 @@ public final class ViewRegistry {
     private final HistoryOrder.Tables orderTables;
     private final Ancestry ancestry = new Ancestry();
     private final Int2ObjectMap<RoomView> viewsByRoomNumber = new Int2ObjectOpenHashMap<>();
-    private EndedMemberships endedMemberships = _ -> Set.of();
 
     public ViewRegistry(KeyValueStore store, RoomRegistry rooms) {
         this.store = store;
@@ -36,13 +34,8 @@ public final class ViewRegistry {
         });
     }
 
-    public void setEndedMemberships(EndedMemberships endedMemberships) {
-        this.endedMemberships = endedMemberships;
-    }
-
     public RoomView getView(Room room) {
         return viewsByRoomNumber.computeIfAbsent(
-                room.getNumber(),
-                _ -> new RoomView(store, room, orderTables, ancestry, userId -> endedMemberships.getEventIds(userId)));
+                room.getNumber(), _ -> new RoomView(store, room, orderTables, ancestry));
     }
 }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.bundle;
 
-import org.dunmore.weft.federation.invite.InviteBundles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -262,7 +262,8 @@ public final class BundleImport {
             }
             case Message.InviteReport report -> countInvite(bundles.inviteBundles.applyReport(writer, report));
             case Message.InviteDecline decline -> bundles.inviteBundles.applyDecline(decline);
-            case Message.InviteMessage invite when !hasInviteRequest -> {
+            case Message.InviteMessage invite
+            when !hasInviteRequest -> {
                 countInvite(bundles.receipts.applyOnce(writer, message));
                 if (InviteBundles.isPendingInvite(message) && invitedRoomIds.size() < MAX_ROOMS) {
                     invitedRoomIds.add(invite.roomId());

@@ -114,15 +114,15 @@ final class ProofPulls implements PullTopic {
         List<ProofEntry> proofs = ErasureEvents.readProofList(answer);
         ProofPullRequest.Cursor nextCursor = ProofPullRequest.Cursor.read(answer);
         boolean hasNextPage = answer.readBoolean();
- boolean judgesRedactions = answer.readBoolean();
+        boolean judgesRedactions = answer.readBoolean();
         int pageCount = 1 + Objects.requireNonNullElse(pageCounts.remove(source), 0);
         Room room = context.rooms().findRoom(source.roomId());
         if (room == null) {
             return false;
         }
         if (judgesRedactions) {
- timeouts.recordAnswer(source);
-}
+            timeouts.recordAnswer(source);
+        }
         if (!receivedProofs.applyProofs(source.roomId(), proofs)) {
             jobs.addJob(new PostponedPull(pulls, source));
             return false;
@@ -180,8 +180,9 @@ final class ProofPulls implements PullTopic {
         if (gateway.getRecovery().isRecovering(requester.roomId()) || (room != null && !index.isComplete(room))) {
             return List.of();
         }
-        ProofResponder responder =
-                room == null ? null : new ProofResponder(index, room, context.getServerName(), requester.serverName(), request);
+        ProofResponder responder = room == null
+                ? null
+                : new ProofResponder(index, room, context.getServerName(), requester.serverName(), request);
         if (responder == null || responder.findLastHeadPosition() < 0) {
             return List.of(ProofResponder.createEmptyAnswer(request));
         }

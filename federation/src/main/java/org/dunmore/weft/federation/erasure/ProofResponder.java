@@ -1,19 +1,19 @@
 package org.dunmore.weft.federation.erasure;
 
-import org.dunmore.weft.core.auth.PowerLevels;
-import org.dunmore.weft.core.event.EventTypes;
-import org.dunmore.weft.core.state.StateGraph;
-import org.dunmore.weft.core.state.StateEvent;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureEvents.ProofEntry;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 
 /** Answers one pull of proofs, for the events that the requester's heads show it to hold. */
 final class ProofResponder {
@@ -24,7 +24,7 @@ final class ProofResponder {
     private final Room room;
     private final String requesterName;
     private final EventSet heldEvents;
- private final boolean judgesRedactions;
+    private final boolean judgesRedactions;
 
     /** The positions of the requester's heads, with -1 for each that this server lacks. */
     private final int[] headPositions;
@@ -44,7 +44,7 @@ final class ProofResponder {
                 .filter(position -> position >= 0)
                 .mapToObj(room::getEvent)
                 .forEach(heldEvents::add);
- judgesRedactions = room.getServers().isJoined(serverName) || holdsMissingRevocation();
+        judgesRedactions = room.getServers().isJoined(serverName) || holdsMissingRevocation();
     }
 
     /** The answer for an unknown room, and for a requester that names none of its events. */
@@ -81,9 +81,14 @@ final class ProofResponder {
             ProofPullRequest request,
             List<ProofEntry> proofs,
             ProofPullRequest.Cursor nextCursor,
-            boolean hasNextPage, boolean judgesRedactions) {
+            boolean hasNextPage,
+            boolean judgesRedactions) {
         ByteWriter out = ErasureEvents.writeProofList(proofs, new ByteWriter().writeLong(request.computeHash()));
-        return nextCursor.write(out).writeBoolean(hasNextPage).writeBoolean(judgesRedactions).toByteArray();
+        return nextCursor
+                .write(out)
+                .writeBoolean(hasNextPage)
+                .writeBoolean(judgesRedactions)
+                .toByteArray();
     }
 
     /** Returns whether the requester may lack an event that takes the right to redact from a user other than its sender. */
@@ -94,7 +99,8 @@ final class ProofResponder {
                 .filter(event -> event.isPowerEvent() && !heldEvents.contains(room.getEvent(event.getPosition())))
                 .limit(MAX_POWER_EVENT_COUNT + 1)
                 .toList();
-        return missingEvents.size() > MAX_POWER_EVENT_COUNT || missingEvents.stream().anyMatch(this::mayRevokeRedactRight);
+        return missingEvents.size() > MAX_POWER_EVENT_COUNT
+                || missingEvents.stream().anyMatch(this::mayRevokeRedactRight);
     }
 
     private boolean mayRevokeRedactRight(StateEvent event) {
@@ -108,7 +114,8 @@ final class ProofResponder {
                 long levelAfter = getRedactionLevel(after);
                 yield before.getDefaultUserLevel() >= levelBefore
                         || before.listUsersAbove(levelBefore - 1).stream()
-                                .anyMatch(userId -> !userId.equals(event.getSender()) && after.getUserLevel(userId) < levelAfter);
+                                .anyMatch(userId ->
+                                        !userId.equals(event.getSender()) && after.getUserLevel(userId) < levelAfter);
             }
             default -> true;
         };

@@ -86,7 +86,8 @@ public final class InviteBundles {
     /** Returns whether {@code message} of an earlier release describes an invite, and not its withdrawal. */
     public static boolean isPendingInvite(Message message) {
         return message instanceof Message.InviteUpdate
-                || (message instanceof Invite invite && StrippedState.isInvite(invite.strippedState().getLast()));
+                || (message instanceof Invite invite
+                        && StrippedState.isInvite(invite.strippedState().getLast()));
     }
 
     public InviteStatus applyLegacyMessage(String writerName, Message message) {

@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.bundle;
 
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.core.event.EventId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +18,9 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
@@ -120,7 +120,14 @@ class BundleImportTest implements TimeSource {
         importRecords(node, selectLegacyRecords(exportRecords(writerNode), false), true);
         Room copy = node.getRooms().findRoom(room.getId());
         for (String membership : List.of("join", "leave")) {
-            node.getRooms().authorEvent(copy, new EventBody("@b:recipient", EventTypes.MEMBER, "@b:recipient", createMemberBody("@b:recipient", membership).content()));
+            node.getRooms()
+                    .authorEvent(
+                            copy,
+                            new EventBody(
+                                    "@b:recipient",
+                                    EventTypes.MEMBER,
+                                    "@b:recipient",
+                                    createMemberBody("@b:recipient", membership).content()));
         }
         BundleImport returnBundle = writerNode.getBundles().startImport();
         exportChunks(node, writer).forEach(returnBundle::addBytes);
@@ -129,8 +136,13 @@ class BundleImportTest implements TimeSource {
         }
         assertThat(returnBundle.finishImport().newEventCount()).isEqualTo(2);
         int formerLength = copy.getLength();
-        writerNode.getRooms().authorEvent(room, new EventBody("@a:writer", EventTypes.MESSAGE, null, "{}".getBytes(UTF_8)));
-        EventId inviteId = writerNode.getRooms().authorEvent(room, createMemberBody("@b:recipient", "invite")).getId();
+        writerNode
+                .getRooms()
+                .authorEvent(room, new EventBody("@a:writer", EventTypes.MESSAGE, null, "{}".getBytes(UTF_8)));
+        EventId inviteId = writerNode
+                .getRooms()
+                .authorEvent(room, createMemberBody("@b:recipient", "invite"))
+                .getId();
         List<BundleRecord> lateRecords = selectLegacyRecords(exportRecords(writerNode), true);
         assertThat(lateRecords).anyMatch(record -> record.type() == BundleRecord.PACK);
         importWithdrawal(node, room.getId(), inviteId);
@@ -139,7 +151,8 @@ class BundleImportTest implements TimeSource {
         runNode(node, 2000);
 
         assertThat(copy.getLength()).isEqualTo(formerLength);
-        assertThat(node.getReplicatedStore().listKeys(Table.BUNDLE_ROOMS.createKey())).isEmpty();
+        assertThat(node.getReplicatedStore().listKeys(Table.BUNDLE_ROOMS.createKey()))
+                .isEmpty();
     }
 
     @Override
@@ -163,7 +176,8 @@ class BundleImportTest implements TimeSource {
 
     private static Stream<byte[]> exportChunks(Node node, ServerIdentity target) {
         node.poll();
-        BundleExport export = node.getBundles().startExport(target.certificate().name(), target.certificate().encoded(), false);
+        BundleExport export = node.getBundles()
+                .startExport(target.certificate().name(), target.certificate().encoded(), false);
         for (Effect effect : node.drainEffects()) {
             if (effect instanceof Effect.Sync sync) {
                 node.onSynced(sync.token());

@@ -106,16 +106,20 @@ class ErasureEvidenceTest {
     /** The creator appoints a successor and leaves after the ban. Its server then reaches only the origin. */
     @ParameterizedTest
     @ValueSource(ints = {0, 50})
- void departedTopLevelServerPreventsTheErasureOnlyIfItHoldsADemotion(int moderatorLevel) {
+    void departedTopLevelServerPreventsTheErasureOnlyIfItHoldsADemotion(int moderatorLevel) {
         fixture.splitNetwork(CREATOR);
         // The origin may read no event that follows this ban.
- fixture.setMembership(CREATOR, ORIGIN, "ban");
- simulation.awaitResult(fixture.getUser(CREATOR).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(MODERATOR), moderatorLevel, fixture.getUser(RELAY), 100)));
+        fixture.setMembership(CREATOR, ORIGIN, "ban");
+        simulation.awaitResult(fixture.getUser(CREATOR)
+                .setPowerLevels(
+                        fixture.roomId(),
+                        Map.of(fixture.getUser(MODERATOR), moderatorLevel, fixture.getUser(RELAY), 100)));
         deliverBanByRelay();
         fixture.getServer(CREATOR).start();
         EventId leave = fixture.setMembership(CREATOR, CREATOR, "leave");
 
-        fixture.getNetwork().healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(CREATOR, MODERATOR, RELAY));
+        fixture.getNetwork()
+                .healNetwork(simulation.selectServers(ORIGIN), simulation.selectServers(CREATOR, MODERATOR, RELAY));
         awaitQuarantine();
         awaitQuarantine();
 

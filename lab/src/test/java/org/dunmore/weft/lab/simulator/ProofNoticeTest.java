@@ -349,7 +349,11 @@ class ProofNoticeTest {
                 fixture.roomId(),
                 Message.PullSubject.PROOFS,
                 Message.PullStep.ANSWER,
-                payload.writeVarint(1).writeLong(0).writeBoolean(true).writeBoolean(true).toByteArray());
+                payload.writeVarint(1)
+                        .writeLong(0)
+                        .writeBoolean(true)
+                        .writeBoolean(true)
+                        .toByteArray());
     }
 
     private static boolean isProofAnswer(Message message) {

@@ -94,7 +94,6 @@ public final class ClientApi {
         receipts.addRoutes(routes);
         timeline = new TimelineApi(
                 context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
-        timeline.setEndedMemberships(accounts::getEndedEventIds);
         timeline.addRoutes(router);
         upgrades = new RoomUpgrades(
                 new RoomUpgrades.Services(

@@ -315,6 +315,70 @@ class AccountStateTest {
         }
     }
 
+    /** A reactivation on data that had lost the join could not list it in {@code ended_event_ids}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void joinWithoutTheDeactivationIdOfFormat6GivesNoAccess(boolean returnsAfterUpgrade) {
+        MemoryStore backupWithoutJoin = createBackup();
+        String roomId = createPrivateRoomWithNurse();
+        exchangeEvents();
+        MemoryStore earlierData = returnsAfterUpgrade ? backupWithoutJoin : createBackup();
+        editNurseAccount(
+                earlierData, account -> account.putArray("deactivation_ids").add("first"));
+
+        startServer(earlierData);
+        exchangeEvents();
+
+        assertThat(south.getRoom(roomId).getCurrentState().get(EventTypes.MEMBER, NURSE_ID))
+                .isNotNull();
+        getNurse().get("/joined_rooms").assertBody("{'joined_rooms':[]}");
+        assertThat(getNurse().get("/sync").assertOk().toString()).doesNotContain(roomId);
+        getNurse().get("/rooms/" + roomId + "/messages?dir=b").assertError(403, "M_FORBIDDEN");
+        getNurse().sendText(roomId, "hello").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void accountThatFormat6ReactivatedKeepsItsOwnJoins() {
+        String keptRoomId = createPrivateRoomWithNurse();
+        EventId joinId = south.getRoom(keptRoomId)
+                .getCurrentState()
+                .get(EventTypes.MEMBER, NURSE_ID)
+                .getId();
+        MemoryStore earlierData = createBackup();
+        editNurseAccount(earlierData, account -> {
+            account.putArray("deactivation_ids").add("first");
+            account.putArray("kept_event_ids").add(joinId.toString());
+        });
+        startServer(earlierData);
+        String newRoomId = createPrivateRoomWithNurse();
+        resetPassword();
+        nurseToken = south.logIn("nurse", PASSWORD).getString("access_token");
+
+        startServer(createBackup());
+
+        getNurse().sendText(keptRoomId, "hello").assertOk();
+        getNurse().sendText(newRoomId, "hello").assertOk();
+        editNurseAccount(
+                createBackup(),
+                account -> assertThat(account.path("deactivation_ids")).hasSize(1));
+    }
+
+    @Test
+    void deactivationIdOfASuspendedAccountEndsNoJoin() {
+        String roomId = createPrivateRoomWithNurse();
+        MemoryStore earlierData = createBackup();
+        editNurseAccount(
+                earlierData,
+                account -> account.put("deactivated", true)
+                        .putArray("deactivation_ids")
+                        .add("first"));
+        startServer(earlierData);
+
+        reactivateNurse();
+
+        getNurse().sendText(roomId, "hello").assertOk();
+    }
+
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("weft.account.seeds", 12));
     }

@@ -30,7 +30,9 @@ final class AccountMerge {
         if (grantIds.size() > MAX_GRANT_COUNT) {
             grantIds.remove(0);
         }
-        return account.retain("user_id", GRANT_IDS, Accounts.ENDED_EVENT_IDS).put(GRANT_LOG_ID, logId);
+        ObjectNode converted = AccountState.ACTIVE.writeTo(account.deepCopy());
+        return LegacyReactivation.mergeFields(converted, account.retain("user_id", GRANT_IDS))
+                .put(GRANT_LOG_ID, logId);
     }
 
     /** {@code authored} says that this disk wrote {@code preferred} after it had lost {@code other}. */
@@ -46,11 +48,7 @@ final class AccountMerge {
                 Devices.replaceLoginEpoch(preferred);
             }
         }
-        if (other.path(Accounts.ENDED_EVENT_IDS).size()
-                > preferred.path(Accounts.ENDED_EVENT_IDS).size()) {
-            preferred.set(Accounts.ENDED_EVENT_IDS, other.get(Accounts.ENDED_EVENT_IDS));
-        }
-        return state.writeTo(preferred);
+        return LegacyReactivation.mergeFields(state.writeTo(other.deepCopy()), state.writeTo(preferred));
     }
 
     private static boolean hasFurtherGrant(ObjectNode account, ObjectNode other) {

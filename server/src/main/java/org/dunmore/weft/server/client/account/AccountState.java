@@ -25,7 +25,9 @@ public enum AccountState {
 
     /** Returns {@code account} in this state. */
     ObjectNode writeTo(ObjectNode account) {
-        account.remove(FORMAT_6_FIELD);
+        if (account.remove(FORMAT_6_FIELD) != null) {
+            LegacyReactivation.removeLastDeactivation(account);
+        }
         if (this != ACTIVE) {
             account.remove(AccountMerge.PASSWORD_HASH);
         }

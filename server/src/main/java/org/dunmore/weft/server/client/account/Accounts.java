@@ -1,7 +1,6 @@
 package org.dunmore.weft.server.client.account;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,15 +37,12 @@ public final class Accounts {
     private static final String OPERATOR_CLIENT_ID = "operator";
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
 
-    /** The member events from before a reactivation by data format 6, which could give an account to another person. */
-    static final String ENDED_EVENT_IDS = "ended_event_ids";
-
     private final ServerContext context;
     private final Devices devices;
     private final JsonTable accounts;
     private final PasswordHasher hasher;
     private final Map<String, AccountState> statesByUser = new TreeMap<>();
-    private final Map<String, Set<EventId>> endedEventIdsByUser = new HashMap<>();
+    private final Map<String, LegacyReactivation> reactivationsByUser = new HashMap<>();
     private final Set<String> lockedUserIds = new TreeSet<>();
     private final UnverifiedAccounts unverifiedAccounts;
 
@@ -65,11 +61,12 @@ public final class Accounts {
         accounts.setResolver(context.gateway().getReplicatedStore(), AccountMerge::mergeAccounts);
         accounts.addReturnListener(context.gateway().getReplicatedStore(), key -> handleReturnedAccount(key[0]));
         context.rooms().addReturnedEventListener(EventTypes.MEMBER, this::handleReturnedEvent);
+        context.rooms().setEndedPositionFinder(this::findLastEndedPosition);
     }
 
     private void handleReturnedAccount(String userId) {
         cacheAccount(getAccount(userId));
-        if (statesByUser.get(userId) == AccountState.DEACTIVATED || endedEventIdsByUser.containsKey(userId)) {
+        if (statesByUser.get(userId) == AccountState.DEACTIVATED || reactivationsByUser.containsKey(userId)) {
             deactivationListener.run();
         }
     }
@@ -77,10 +74,7 @@ public final class Accounts {
     private void cacheAccount(ObjectNode account) {
         String userId = account.get("user_id").stringValue();
         statesByUser.put(userId, AccountState.readFrom(account));
-        account.path(ENDED_EVENT_IDS)
-                .forEach(eventId -> endedEventIdsByUser
-                        .computeIfAbsent(userId, _ -> new HashSet<>())
-                        .add(EventId.parse(eventId.stringValue())));
+        reactivationsByUser.compute(userId, (_, _) -> LegacyReactivation.readFrom(account));
         if (!account.has(AccountMerge.LOCKED) || statesByUser.get(userId) != AccountState.ACTIVE) {
             lockedUserIds.remove(userId);
         } else if (lockedUserIds.add(userId)) {
@@ -164,25 +158,28 @@ public final class Accounts {
 
     /** Returns the users for whom {@link #isMembershipEnded} can hold. */
     public List<String> listUsersWithEndedMemberships() {
-        return Stream.concat(listUserIds(AccountState.DEACTIVATED).stream(), endedEventIdsByUser.keySet().stream())
+        return Stream.concat(listUserIds(AccountState.DEACTIVATED).stream(), reactivationsByUser.keySet().stream())
                 .distinct()
                 .toList();
     }
 
-    /** Returns the account's {@link #ENDED_EVENT_IDS}. */
-    public Set<EventId> getEndedEventIds(String userId) {
-        return endedEventIdsByUser.getOrDefault(userId, Set.of());
+    private int findLastEndedPosition(Room room, String userId) {
+        LegacyReactivation reactivation = reactivationsByUser.get(userId);
+        return reactivation == null ? -1 : reactivation.findLastEndedPosition(room, userId);
     }
 
     /** Returns whether a deactivation of {@code userId} has ended the join, invite or knock {@code eventId}. */
     public boolean isMembershipEnded(String userId, EventId eventId) {
+        LegacyReactivation reactivation = reactivationsByUser.get(userId);
         return statesByUser.get(userId) == AccountState.DEACTIVATED
-                || getEndedEventIds(userId).contains(eventId);
+                || (reactivation != null && reactivation.endedEventIds().contains(eventId.toString()));
     }
 
     /** Appends {@code body} to {@code room}, with the mark of {@link UnverifiedAccounts} if it needs one. */
     public StoredEvent authorMarkedEvent(Room room, EventBody body) {
-        return unverifiedAccounts.authorMarkedEvent(room, body);
+        LegacyReactivation reactivation = reactivationsByUser.get(body.sender());
+        return unverifiedAccounts.authorMarkedEvent(
+                room, reactivation == null ? body : reactivation.addDeactivationIds(body));
     }
 
     public boolean isLocked(String userId) {

@@ -85,8 +85,7 @@ final class DeactivatedMembers {
                 ? findDeparture(room.getCurrentState().get(EventTypes.MEMBER, userId))
                 : null;
         if (departure != null
-                && accounts.isMembershipEnded(
-                        userId, requireNonNull(departure.getReplacedEvent()).getId())
+                && requireNonNull(departure.getReplacedEvent()).getPosition() <= room.findLastEndedPosition(userId)
                 && !memberships.isForgotten(userId, room)) {
             memberships.forgottenRooms.markForgotten(room, userId);
         }
@@ -96,7 +95,7 @@ final class DeactivatedMembers {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
         return member != null
                 && Memberships.isPresent(member.getMembership())
-                && accounts.isMembershipEnded(userId, member.getId())
+                && (!accounts.canBeMember(userId) || room.hasEndedMembership(userId))
                 && !(member.getMembership() == Membership.INVITE && memberships.isInviteDeclined(userId, room));
     }
 

@@ -115,6 +115,9 @@ public final class RoomAccess {
     public StoredEvent authorEvent(
             Room room, String sender, String type, @Nullable String stateKey, ObjectNode content) {
         boolean isOwnMembership = type.equals(EventTypes.MEMBER) && sender.equals(stateKey);
+        if (room.hasEndedMembership(sender) && !(isOwnMembership && isOpenToNonMembers(room, content))) {
+            throw createNotJoinedError();
+        }
         try {
             StoredEvent event = appendEvent(room, createBody(sender, type, stateKey, content));
             context.gateway().getRecovery().recordAuthoredEvent(room, event);
@@ -128,6 +131,12 @@ public final class RoomAccess {
     StoredEvent appendEvent(Room room, EventBody body) {
         room.getRestrictions().requirePermitted(room, body);
         return accounts.authorMarkedEvent(room, body);
+    }
+
+    /** Returns whether a user's own member event with {@code content} needs no right from an earlier membership. */
+    private static boolean isOpenToNonMembers(Room room, ObjectNode content) {
+        return Membership.parse(content.path("membership").stringValue("")) == Membership.LEAVE
+                || room.getCurrentState().getJoinRule().equals("public");
     }
 
     static EventBody createBody(String sender, String type, @Nullable String stateKey, ObjectNode content) {
@@ -160,8 +169,7 @@ public final class RoomAccess {
     }
 
     static boolean isJoined(Room room, String userId) {
-        return room.getCurrentState().getMembership(userId) == Membership.JOIN
-                && !room.getRestrictions().removesUser(userId);
+        return room.getCurrentState().getMembership(userId) == Membership.JOIN && !room.isMemberHidden(userId);
     }
 
     private Room getRoom(RoomId roomId) {

@@ -331,12 +331,14 @@ final class StateUpdate {
     void addMembers(Supplier<Collection<String>> userIds, int endPosition) {
         // A client with all members lacks only the events that a later part of the log replaces.
         StateGraph graph = room.getStateGraph();
-        boolean holdsAllMembers = hasAllMembers && resumePosition == RoomCursor.NONE && eventIndexesByPosition.isEmpty();
- if (holdsAllMembers && graph.getEvent(graph.getCommittedEventCount() - 1).getPosition() < endPosition) {
+        boolean holdsAllMembers =
+                hasAllMembers && resumePosition == RoomCursor.NONE && eventIndexesByPosition.isEmpty();
+        if (holdsAllMembers
+                && graph.getEvent(graph.getCommittedEventCount() - 1).getPosition() < endPosition) {
             return;
         }
         for (String userId : userIds.get()) {
- senderIds.add(userId);
+            senderIds.add(userId);
             StateEvent member = target.get(EventTypes.MEMBER, userId);
             // If the current event is yet to follow, the one that it replaced has the sender's name until then.
             StateEvent earlier = member == null || eventIndexesByPosition.containsKey(reader.getShownPosition(member))
@@ -356,8 +358,8 @@ final class StateUpdate {
     /** Renders the added events, and returns the cursor of a client that has received them. */
     RoomCursor.StateCursor renderEvents() {
         int byteCount = 0;
- int senderByteCount = 0;
- int[] positions = eventIndexesByPosition.keySet().toIntArray();
+        int senderByteCount = 0;
+        int[] positions = eventIndexesByPosition.keySet().toIntArray();
         // A decline is in the order of its invite, so that the next response can resume at that position.
         IntArrays.unstableSort(
                 positions,
@@ -370,10 +372,10 @@ final class StateUpdate {
                         ? reader.readStateEvent(target, event)
                         : reader.readStateEvent(position);
                 if (isSender) {
- senderByteCount += rendered.json().length;
- } else {
- byteCount += rendered.json().length;
- }
+                    senderByteCount += rendered.json().length;
+                } else {
+                    byteCount += rendered.json().length;
+                }
                 addRenderedEvent(rendered);
             } else {
                 lowerResumePosition(event.getPosition());

@@ -356,7 +356,7 @@ final class SyncBatch {
         registry.updateMemberships(user);
         for (Room room : user.invitedRooms) {
             if (reportsInvitesOf(room.getId())
-                    && !room.getRestrictions().removesUser(viewer.userId())
+                    && !room.isMemberHidden(viewer.userId())
                     && !services.userData().isInviteDeclined(viewer.userId(), room)) {
                 response.invites.addLocalInvite(services.openReader(viewer, room));
             }

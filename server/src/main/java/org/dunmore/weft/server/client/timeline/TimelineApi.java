@@ -7,7 +7,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.core.view.EndedMemberships;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
@@ -68,10 +67,6 @@ public final class TimelineApi {
         BackgroundIndexer.startIndexing(context, services);
         SearchIndexer.startIndexing(context);
         search = new SearchEndpoint(services, new BlockFilters(context.store()));
-    }
-
-    public void setEndedMemberships(EndedMemberships endedMemberships) {
-        services.views().setEndedMemberships(endedMemberships);
     }
 
     public void addRoutes(Router router) {

@@ -85,7 +85,8 @@ class SenderNameTest extends TwoServerRoom {
         for (int index = 0; index < 80; index++) {
             TestUser user = west.getUser("admin" + index);
             user.joinRoom(room);
-            user.setState(room, EventTypes.MEMBER, user.id(), "{'membership':'join','note':'" + "x".repeat(30_000) + "'}");
+            user.setState(
+                    room, EventTypes.MEMBER, user.id(), "{'membership':'join','note':'" + "x".repeat(30_000) + "'}");
         }
         setName("Night Nurse");
         creator.sendTexts(room, "earlier", 30);
@@ -108,7 +109,11 @@ class SenderNameTest extends TwoServerRoom {
     }
 
     private SyncClient createGaplessLazyClient() {
-        return new  SyncClient(alice, room, TestUser.encodeFilter("{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
+        return new SyncClient(
+                alice,
+                room,
+                TestUser.encodeFilter(
+                        "{'room':{'timeline':{'org.dunmore.weft.gapless':true},'state':{'lazy_load_members':true}}}"));
     }
 
     private void setName(String name) {
