@@ -28,7 +28,8 @@ The restrictions err toward denial. A waiting redaction hides its target without
 - A room whose create event exists nowhere cannot be served. The room ID is the hash of that event, which names the creators and the room version, and so is the root of every permission check. A substitute needs a preimage of SHA-256, and serving the room without it breaks P2.
   Its events stay stored for a backup or a late member, and the operator reads them through the admin API, which the damage report names.
 
-## Open
+## A lost room ID or sender
 
-Found by reading `SalvagedEvents`, and not reproduced: if a room's row in the list of rooms is destroyed together with its create event, the rebuild has no room ID. It reports that, and keeps none of the room's events.
-It also drops an event whose sender neither the state table nor a readable member event names.
+A rebuild kept no event of a room whose row in the list of rooms was destroyed with its create event, and dropped an event whose sender no row named. An event's ID covers both, so candidates
+are now tried against it: from the users' lists of rooms, and later from the returned member events. What matches nothing stays readable under a substitute room ID.
+A room ID that only a peer knows is not tried.

@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.stream.IntStream;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -37,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  * index. Where those tables are damaged, it tries the known servers and users until the event has its stored ID.
  */
 public final class LogSalvage implements RowContext {
+    /** A candidate for a lost room ID is tried against one event of each of this many senders. */
+    private static final int MAX_PROBED_SENDERS = 64;
+
+    private final Map<RoomId, List<String>> localUserIdsByRoom;
+    private final Set<Integer> searchedSenderIndexes = new HashSet<>();
     private final KeyValueStore store;
     private final int roomNumber;
     private final Collection<ServerCertificate> knownCertificates;
@@ -54,9 +61,11 @@ public final class LogSalvage implements RowContext {
 
     private int unreadableCount;
     private boolean hasCollectedUserIds;
+    private boolean hasSubstituteRoomId;
 
     private LogSalvage(
-            KeyValueStore store, int roomNumber, RoomCaches caches, Collection<ServerCertificate> knownCertificates) {
+            KeyValueStore store, int roomNumber, RoomCaches caches, Collection<ServerCertificate> knownCertificates, Map<RoomId, List<String>> localUserIdsByRoom) {
+        this.localUserIdsByRoom = localUserIdsByRoom;
         this.store = store;
         this.roomNumber = roomNumber;
         this.knownCertificates = knownCertificates;
@@ -79,17 +88,66 @@ public final class LogSalvage implements RowContext {
             certificatesByKey.putIfAbsent(certificate.key(), certificate);
             return true;
         });
+        Map<RoomId, List<String>> localUserIdsByRoom = new LinkedHashMap<>();
+        store.scanPrefix(Table.USER_ROOMS.createKey(), (key, _) -> {
+            ByteReader reader = new ByteReader(key, 1, key.length);
+            String userId = reader.readTrustedString();
+            return localUserIdsByRoom.computeIfAbsent(RoomId.read(reader), _ -> new ArrayList<>()).add(userId);
+        });
         RoomCaches caches = new RoomCaches(store.createPageCache());
         for (int number = findNextRoom(store, 0); number >= 0; number = findNextRoom(store, number + 1)) {
-            visitor.accept(new LogSalvage(store, number, caches, certificatesByKey.values()));
+            visitor.accept(new LogSalvage(store, number, caches, certificatesByKey.values(), localUserIdsByRoom));
         }
     }
 
-    /** Returns null if both the list of rooms and the create event lack it. */
+    /** Returns null if the list of rooms, the create event and the users' lists of rooms all lack it. */
     public @Nullable RoomId findRoomId() {
         byte[] stored = store.get(Table.ROOMS.createKey(roomNumber));
         EventId id = stored != null ? EventId.read(new ByteReader(stored)) : getId(0);
-        return id.equals(EventId.ZERO) ? null : new RoomId(id);
+        return id.equals(EventId.ZERO) ? findMatchingRoomId() : new RoomId(id);
+    }
+
+    /** Returns an ID that no room has, under which the events of a room without a known ID are kept. */
+    public RoomId createSubstituteRoomId() {
+        hasSubstituteRoomId = true;
+        return new RoomId(getId(Math.max(0, rows.findNextPosition(0))));
+    }
+
+    /** An event's ID covers its room's ID. */
+    private @Nullable RoomId findMatchingRoomId() {
+        Set<Integer> senderIndexes = new HashSet<>();
+        return streamVerifiableRows(0)
+                .filter(_ -> senderIndexes.add(senderIndex))
+                .limit(MAX_PROBED_SENDERS)
+                .flatMap(row -> localUserIdsByRoom.keySet().stream().filter(roomId -> verifyRow(row, roomId)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Streams the rows whose body and parents are readable. {@link #senderIndex} belongs to the current one. */
+    private Stream<StoredEvent> streamVerifiableRows(int minPosition) {
+        return IntStream.iterate(rows.findNextPosition(minPosition), position -> position >= 0, position -> rows.findNextPosition(position + 1))
+                .mapToObj(position -> requireNonNull(rows.findRow(position)))
+                .filter(row -> !Arrays.asList(getCitedIds(row)).contains(EventId.ZERO) && readBody(row) != null);
+    }
+
+    private boolean verifyRow(StoredEvent row, RoomId roomId) {
+        return findMatchingEvent(row, roomId, getCitedIds(row), requireNonNull(readBody(row))) != null;
+    }
+
+    private EventId[] getCitedIds(StoredEvent row) {
+        return Arrays.stream(row.getParentPositions()).mapToObj(this::getId).toArray(EventId[]::new);
+    }
+
+    /** Returns the user with {@code keyIndex} as an event after {@code position} proves it, or "". */
+    private String findSenderInLaterEvents(int keyIndex, int position, RoomId roomId) {
+        if (searchedSenderIndexes.add(keyIndex)) {
+            streamVerifiableRows(position + 1)
+                    .filter(_ -> senderIndex == keyIndex)
+                    .findFirst()
+                    .ifPresent(row -> verifyRow(row, roomId));
+        }
+        return verifiedUserIds.getOrDefault(keyIndex, "");
     }
 
     /** Returns how many events {@link #readEvents} has found missing or unreadable. The end of the log may lack more. */
@@ -150,21 +208,26 @@ public final class LogSalvage implements RowContext {
             return null;
         }
         EventId replacedId = recordState(row, body);
-        EventId[] citedIds =
-                Arrays.stream(row.getParentPositions()).mapToObj(this::getId).toArray(EventId[]::new);
-        ServerCertificate storedOrigin = originsByIndex.get(row.getOriginIndex());
-        Event event = null;
-        if (!Arrays.asList(citedIds).contains(EventId.ZERO)) {
-            event = findMatchingEvent(row, roomId, citedIds, body);
-        } else if (storedOrigin != null && Identifiers.isUserOfServer(body.sender(), storedOrigin.name())) {
-            event = assembleEvent(row, roomId, storedOrigin, citedIds, body);
+        int keyIndex = senderIndex;
+        EventId[] citedIds = getCitedIds(row);
+        boolean isVerifiable = !Arrays.asList(citedIds).contains(EventId.ZERO) && !hasSubstituteRoomId;
+        Event event = isVerifiable ? findMatchingEvent(row, roomId, citedIds, body) : null;
+        boolean lacksSender = keyIndex >= 0 && body.sender().isEmpty();
+        if (event == null && (!isVerifiable || lacksSender)) {
+            String sender = lacksSender && !isVerifiable
+                    ? findSenderInLaterEvents(keyIndex, row.getPosition(), roomId)
+                    : body.sender();
+            ServerCertificate origin = originsByIndex.get(row.getOriginIndex());
+            if (sender.isEmpty() ? lacksSender : hasSubstituteRoomId || (origin != null && Identifiers.isUserOfServer(sender, origin.name()))) {
+                // An event that lacks its sender or its room is not imported, so any origin can substitute for a lost one.
+                event = assembleEvent(row, roomId, origin != null ? origin : knownCertificates.iterator().next(), citedIds, SalvagedEvent.replaceSender(body, sender));
+            }
         }
         if (event == null) {
             return null;
         }
-        byte[] certificate = row.getSequence() == 1
-                ? requireNonNull(originsByIndex.get(row.getOriginIndex())).encoded()
-                : new byte[0];
+        ServerCertificate knownOrigin = originsByIndex.get(row.getOriginIndex());
+        byte[] certificate = row.getSequence() == 1 && knownOrigin != null ? knownOrigin.encoded() : new byte[0];
         return new SalvagedEvent(event, row.getSignature(), certificate, replacedId, row.isAccepted());
     }
 
@@ -198,8 +261,7 @@ public final class LogSalvage implements RowContext {
                         ? null
                         : listCandidateUserIds().stream()
                                 .filter(userId -> Identifiers.isUserOfServer(userId, origin.name()))
-                                .map(userId -> new EventBody(
-                                        userId, body.type(), body.stateKey(), body.content(), body.erasure()))
+                                .map(userId -> SalvagedEvent.replaceSender(body, userId))
                                 .map(candidate -> assembleEvent(row, roomId, origin, citedIds, candidate))
                                 .filter(this::matchesId)
                                 .findFirst()

@@ -59,6 +59,19 @@ public record SalvagedEvent(
         }
     }
 
+    public static EventBody replaceSender(EventBody body, String sender) {
+        return new EventBody(sender, body.type(), body.stateKey(), body.content(), body.erasure());
+    }
+
+    /** Returns whether no readable row named the sender, so that the event does not match its ID. */
+    public boolean lacksSender() {
+        return event.body().sender().isEmpty() && !event.body().type().equals(EventBody.MERGE.type());
+    }
+
+    public SalvagedEvent replaceEvent(Event replacement) {
+        return new SalvagedEvent(replacement, signature, certificate, replacedId, isAccepted);
+    }
+
     public void write(ByteWriter out) {
         event.id().write(out);
         event.roomReference().write(out.writeByte(event.format()));

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.recovery;
 
+import org.dunmore.weft.core.state.StateEvent;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -77,8 +78,14 @@ final class SalvagePass {
 
     private void processChunk(byte[] chunkKey, boolean mayImport) {
         Room room = context.rooms().findRoom(roomId);
-        List<SalvagedEvent> events = SalvagedEvents.readChunk(context.store(), chunkKey).stream()
-                .map(event -> UnknownParents.resolveParents(event, room))
+        List<SalvagedEvent> storedEvents = SalvagedEvents.readChunk(context.store(), chunkKey);
+        List<String> userIds = room == null || storedEvents.stream().noneMatch(SalvagedEvent::lacksSender)
+                ? List.of()
+                : room.getStateGraph().createEventList().stream().map(StateEvent::getSender).distinct().toList();
+        List<SalvagedEvent> events = storedEvents.stream()
+                .map(event -> room != null && event.lacksSender()
+                        ? UnknownParents.resolveSender(event, room, userIds)
+                        : UnknownParents.resolveParents(event, room))
                 .toList();
         SalvagedChunk chunk = SalvagedChunk.compareWithRoom(
                 events, room, context.identity().certificate().key());
@@ -90,12 +97,27 @@ final class SalvagePass {
         } else if (reissuer != null) {
             hasReissued |= !chunk.absentEvents().isEmpty();
             chunk.absentEvents().forEach(reissuer::reissueEvent);
+            keepEventsWithoutSender(chunk.absentEvents());
             context.store().delete(chunkKey);
         } else {
             chunk.absentEvents().forEach(salvaged -> recordRemaining(salvaged, room));
             if (chunk.absentEvents().size() < events.size()) {
                 SalvagedEvents.writeChunk(context.store(), chunkKey, chunk.absentEvents());
             }
+        }
+    }
+
+    /** No user can send these events of this server again, so they stay readable under an ID that no room has. */
+    private void keepEventsWithoutSender(List<SalvagedEvent> events) {
+        List<SalvagedEvent> keptEvents = events.stream()
+                .filter(salvaged -> salvaged.lacksSender() && salvaged.event().origin().equals(context.identity().certificate().key()))
+                .toList();
+        if (!keptEvents.isEmpty()) {
+            RoomId substituteId = new RoomId(keptEvents.getFirst().event().id());
+            SalvagedEvents.appendChunk(context.store(), substituteId, keptEvents);
+            new DamageReport(context.scheduler().getWallMillis(), DamageReport.Outcome.LOST, roomId.toString(),
+                            "had " + keptEvents.size() + " events whose senders no server knows. Read them with GET /_weft/admin/v1/rooms/" + substituteId + "/salvaged")
+                    .writeTo(context.store());
         }
     }
 

@@ -48,12 +48,11 @@ public final class SalvagedEvents {
         long[] eventCount = {0};
         LogSalvage.forEachRoom(source, certificates, log -> {
             RoomId roomId = log.findRoomId();
-            if (roomId != null) {
-                eventCount[0] += salvageRoom(log, roomId, holders.findRoom(roomId), chunk -> {
-                    appendChunk(target, roomId, chunk);
-                    commit.run();
-                });
-            }
+            RoomId storedId = roomId != null ? roomId : log.createSubstituteRoomId();
+            eventCount[0] += salvageRoom(log, storedId, holders.findRoom(storedId), chunk -> {
+                appendChunk(target, storedId, chunk);
+                commit.run();
+            });
             if (roomId == null || log.getUnreadableCount() > 0) {
                 new DamageReport(
                                 wallMillis,
@@ -137,7 +136,7 @@ public final class SalvagedEvents {
         return eventCount[0];
     }
 
-    private static void appendChunk(KeyValueStore store, RoomId roomId, List<SalvagedEvent> events) {
+    static void appendChunk(KeyValueStore store, RoomId roomId, List<SalvagedEvent> events) {
         Integer lastIndex =
                 store.findLast(createKey(roomId, 0), createKey(roomId, Integer.MAX_VALUE), (key, _) -> readIndex(key));
         writeChunk(store, createKey(roomId, lastIndex == null ? 0 : lastIndex + 1), events);

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.recovery;
 
+import org.dunmore.weft.core.event.Identifiers;
+import java.util.List;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.Event;
@@ -44,12 +46,21 @@ final class UnknownParents {
                                 room.getEvent(position).getId())))
                 .filter(candidate -> SalvagedEvent.matchesId(candidate, codec))
                 .findFirst()
-                .map(match -> new SalvagedEvent(
-                        match,
-                        salvaged.signature(),
-                        salvaged.certificate(),
-                        salvaged.replacedId(),
-                        salvaged.isAccepted()))
+                .map(salvaged::replaceEvent)
+                .orElse(salvaged);
+    }
+
+    /** Returns {@code salvaged} with the one of {@code userIds}, and the parents, that give it its stored ID, or else itself. */
+    static SalvagedEvent resolveSender(SalvagedEvent salvaged, Room room, List<String> userIds) {
+        Event event = salvaged.event();
+        EventCodec codec = new EventCodec();
+        Origin origin = room.getChains().findOrigin(event.origin());
+        return userIds.stream()
+                .filter(userId -> origin != null && Identifiers.isUserOfServer(userId, origin.getCertificate().name()))
+                .map(userId -> new Event(event.id(), event.format(), event.roomReference(), event.origin(), event.sequence(), event.previous(), event.parents(), event.timestamp(), SalvagedEvent.replaceSender(event.body(), userId)))
+                .map(candidate -> resolveParents(salvaged.replaceEvent(candidate), room))
+                .filter(candidate -> SalvagedEvent.matchesId(candidate.event(), codec))
+                .findFirst()
                 .orElse(salvaged);
     }
 

@@ -329,6 +329,35 @@ class DiskDamageTest extends FederationFixture {
         assertThat(listTexts(alice)).isEqualTo(sentTexts);
     }
 
+    /** Either the users' lists of rooms name the room and the sender, or the returned member events name the sender. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ROOMS", "USER_ROOMS"})
+    void eventsKeepTheirIdsWithoutTheRowsThatNameTheirRoomOrSender(Table table) throws Exception {
+        JsonClient bob = startSplit();
+        JsonNode expected = getSummary("north");
+
+        restartWithout(table.createKey(), Table.SEGMENTS.createKey(0, 0), Table.STATE_EVENTS.createKey(), Table.ROOM_CHUNKS.createKey());
+        federation.startServer("south");
+
+        waitUntil(() -> getSummary("south").equals(expected));
+        assertThat(listTexts(bob)).isEqualTo(sentTexts);
+        assertThat(listReports("lost")).isEmpty();
+    }
+
+    @Test
+    void operatorReadsEventsWhoseRoomAndSenderNoRowNames() throws Exception {
+        sendTexts("destroyed", SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        sendTexts("intact", 2);
+
+        restartWithout(Table.ROOMS.createKey(), Table.USER_ROOMS.createKey(), Table.ORIGINS.createKey(), Table.SEGMENTS.createKey(0, 0), Table.STATE_EVENTS.createKey(), Table.ROOM_CHUNKS.createKey());
+
+        waitUntil(() -> listReports("damaged").toString().contains("/salvaged"));
+        String path = listReports("damaged").toString().replaceAll(".*(/rooms/[^/]+/salvaged).*", "$1");
+        try (InputStream body = federation.createAdminClient("north").openStream(path)) {
+            assertThat(new String(body.readAllBytes(), UTF_8)).contains("text-intact-0", "text-intact-1");
+        }
+    }
+
     @Test
     void eventsBehindADestroyedOneAreSentAgainWithTheirRepliesAndBans() throws Exception {
         JsonClient bob = addSouth();
