@@ -123,7 +123,10 @@ final class RowSalvage {
         names.stream()
                 .filter(DataFile.LOG::matchesName)
                 .forEach(name -> LogFileReader.readRows(readFile(name), this::copyLoggedRow));
-        if (confirmed == null || confirmed.sequenceNumber() > lastSequenceNumber) {
+        // As at a start, a copy of the log substitutes for a lost commit marker.
+        if (confirmed == null
+                ? files.listUsableNames().stream().noneMatch(DataFile.LOG::matchesName)
+                : confirmed.sequenceNumber() > lastSequenceNumber) {
             lostRanges.add(WriteRange.coverAllKeys(Long.MAX_VALUE));
         }
         names.stream()
