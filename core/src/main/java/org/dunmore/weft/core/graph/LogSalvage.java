@@ -259,7 +259,7 @@ public final class LogSalvage implements RowContext {
             if (!matchesId(event)) {
                 event = keyIndex < 0 || verifiedUserIds.containsKey(keyIndex)
                         ? null
-                        : listCandidateUserIds().stream()
+                        : Stream.concat(listCandidateUserIds().stream(), localUserIdsByRoom.getOrDefault(roomId, List.of()).stream())
                                 .filter(userId -> Identifiers.isUserOfServer(userId, origin.name()))
                                 .map(userId -> SalvagedEvent.replaceSender(body, userId))
                                 .map(candidate -> assembleEvent(row, roomId, origin, citedIds, candidate))
