@@ -32,4 +32,4 @@ The restrictions err toward denial. A waiting redaction hides its target without
 
 A rebuild kept no event of a room whose row in the list of rooms was destroyed with its create event, and dropped an event whose sender no row named. An event's ID covers both, so candidates
 are now tried against it: from the users' lists of rooms, and later from the returned member events. What matches nothing stays readable under a substitute room ID.
-A room ID that only a peer knows is not tried.
+A room enters those lists at a user's first sync. The ID of any other room is not tried, even if a peer returns it.

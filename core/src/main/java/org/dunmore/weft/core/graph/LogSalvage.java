@@ -1,7 +1,5 @@
 package org.dunmore.weft.core.graph;
 
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -64,7 +64,11 @@ public final class LogSalvage implements RowContext {
     private boolean hasSubstituteRoomId;
 
     private LogSalvage(
-            KeyValueStore store, int roomNumber, RoomCaches caches, Collection<ServerCertificate> knownCertificates, Map<RoomId, List<String>> localUserIdsByRoom) {
+            KeyValueStore store,
+            int roomNumber,
+            RoomCaches caches,
+            Collection<ServerCertificate> knownCertificates,
+            Map<RoomId, List<String>> localUserIdsByRoom) {
         this.localUserIdsByRoom = localUserIdsByRoom;
         this.store = store;
         this.roomNumber = roomNumber;
@@ -92,7 +96,9 @@ public final class LogSalvage implements RowContext {
         store.scanPrefix(Table.USER_ROOMS.createKey(), (key, _) -> {
             ByteReader reader = new ByteReader(key, 1, key.length);
             String userId = reader.readTrustedString();
-            return localUserIdsByRoom.computeIfAbsent(RoomId.read(reader), _ -> new ArrayList<>()).add(userId);
+            return localUserIdsByRoom
+                    .computeIfAbsent(RoomId.read(reader), _ -> new ArrayList<>())
+                    .add(userId);
         });
         RoomCaches caches = new RoomCaches(store.createPageCache());
         for (int number = findNextRoom(store, 0); number >= 0; number = findNextRoom(store, number + 1)) {
@@ -126,7 +132,10 @@ public final class LogSalvage implements RowContext {
 
     /** Streams the rows whose body and parents are readable. {@link #senderIndex} belongs to the current one. */
     private Stream<StoredEvent> streamVerifiableRows(int minPosition) {
-        return IntStream.iterate(rows.findNextPosition(minPosition), position -> position >= 0, position -> rows.findNextPosition(position + 1))
+        return IntStream.iterate(
+                        rows.findNextPosition(minPosition),
+                        position -> position >= 0,
+                        position -> rows.findNextPosition(position + 1))
                 .mapToObj(position -> requireNonNull(rows.findRow(position)))
                 .filter(row -> !Arrays.asList(getCitedIds(row)).contains(EventId.ZERO) && readBody(row) != null);
     }
@@ -218,9 +227,17 @@ public final class LogSalvage implements RowContext {
                     ? findSenderInLaterEvents(keyIndex, row.getPosition(), roomId)
                     : body.sender();
             ServerCertificate origin = originsByIndex.get(row.getOriginIndex());
-            if (sender.isEmpty() ? lacksSender : hasSubstituteRoomId || (origin != null && Identifiers.isUserOfServer(sender, origin.name()))) {
-                // An event that lacks its sender or its room is not imported, so any origin can substitute for a lost one.
-                event = assembleEvent(row, roomId, origin != null ? origin : knownCertificates.iterator().next(), citedIds, SalvagedEvent.replaceSender(body, sender));
+            if (sender.isEmpty()
+                    ? lacksSender
+                    : hasSubstituteRoomId || (origin != null && Identifiers.isUserOfServer(sender, origin.name()))) {
+                // An event that lacks its sender or its room is not imported, so any origin can substitute for a lost
+                // one.
+                event = assembleEvent(
+                        row,
+                        roomId,
+                        origin != null ? origin : knownCertificates.iterator().next(),
+                        citedIds,
+                        SalvagedEvent.replaceSender(body, sender));
             }
         }
         if (event == null) {
@@ -259,7 +276,9 @@ public final class LogSalvage implements RowContext {
             if (!matchesId(event)) {
                 event = keyIndex < 0 || verifiedUserIds.containsKey(keyIndex)
                         ? null
-                        : Stream.concat(listCandidateUserIds().stream(), localUserIdsByRoom.getOrDefault(roomId, List.of()).stream())
+                        : Stream.concat(
+                                        listCandidateUserIds().stream(),
+                                        localUserIdsByRoom.getOrDefault(roomId, List.of()).stream())
                                 .filter(userId -> Identifiers.isUserOfServer(userId, origin.name()))
                                 .map(userId -> SalvagedEvent.replaceSender(body, userId))
                                 .map(candidate -> assembleEvent(row, roomId, origin, citedIds, candidate))

@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation.recovery;
 
-import org.dunmore.weft.core.state.StateEvent;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.Identifiers;
@@ -14,6 +14,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.NodeContext;
@@ -81,7 +82,11 @@ final class SalvagePass {
         List<SalvagedEvent> storedEvents = SalvagedEvents.readChunk(context.store(), chunkKey);
         List<String> userIds = room == null || storedEvents.stream().noneMatch(SalvagedEvent::lacksSender)
                 ? List.of()
-                : room.getStateGraph().createEventList().stream().map(StateEvent::getSender).distinct().toList();
+                : IntStream.range(0, room.getStateGraph().getCommittedEventCount())
+                        .mapToObj(room.getStateGraph()::getEvent)
+                        .map(StateEvent::getSender)
+                        .distinct()
+                        .toList();
         List<SalvagedEvent> events = storedEvents.stream()
                 .map(event -> room != null && event.lacksSender()
                         ? UnknownParents.resolveSender(event, room, userIds)
@@ -110,13 +115,21 @@ final class SalvagePass {
     /** No user can send these events of this server again, so they stay readable under an ID that no room has. */
     private void keepEventsWithoutSender(List<SalvagedEvent> events) {
         List<SalvagedEvent> keptEvents = events.stream()
-                .filter(salvaged -> salvaged.lacksSender() && salvaged.event().origin().equals(context.identity().certificate().key()))
+                .filter(salvaged -> salvaged.lacksSender()
+                        && salvaged.event()
+                                .origin()
+                                .equals(context.identity().certificate().key()))
                 .toList();
         if (!keptEvents.isEmpty()) {
             RoomId substituteId = new RoomId(keptEvents.getFirst().event().id());
             SalvagedEvents.appendChunk(context.store(), substituteId, keptEvents);
-            new DamageReport(context.scheduler().getWallMillis(), DamageReport.Outcome.LOST, roomId.toString(),
-                            "had " + keptEvents.size() + " events whose senders no server knows. Read them with GET /_weft/admin/v1/rooms/" + substituteId + "/salvaged")
+            new DamageReport(
+                            context.scheduler().getWallMillis(),
+                            DamageReport.Outcome.LOST,
+                            roomId.toString(),
+                            "had " + keptEvents.size()
+                                    + " events whose senders no server knows. Read them with GET /_weft/admin/v1/rooms/"
+                                    + substituteId + "/salvaged")
                     .writeTo(context.store());
         }
     }

@@ -37,7 +37,8 @@ record SalvagedChunk(List<SalvagedEvent> absentEvents, List<SalvagedEvent> ready
             if (citedIds.stream().anyMatch(absentIds::contains) || !isHeld.test(event.id())) {
                 absentEvents.add(salvaged);
                 absentIds.add(event.id());
-                if (salvaged.lacksSender() || !citedIds.stream().allMatch(id -> absentIds.contains(id) || isHeld.test(id))) {
+                if (salvaged.lacksSender()
+                        || !citedIds.stream().allMatch(id -> absentIds.contains(id) || isHeld.test(id))) {
                     blockedIds.add(event.id());
                 }
             }

@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation.recovery;
 
-import org.dunmore.weft.core.event.Identifiers;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.SalvagedEvent;
@@ -56,8 +56,19 @@ final class UnknownParents {
         EventCodec codec = new EventCodec();
         Origin origin = room.getChains().findOrigin(event.origin());
         return userIds.stream()
-                .filter(userId -> origin != null && Identifiers.isUserOfServer(userId, origin.getCertificate().name()))
-                .map(userId -> new Event(event.id(), event.format(), event.roomReference(), event.origin(), event.sequence(), event.previous(), event.parents(), event.timestamp(), SalvagedEvent.replaceSender(event.body(), userId)))
+                .filter(userId -> origin != null
+                        && Identifiers.isUserOfServer(
+                                userId, origin.getCertificate().name()))
+                .map(userId -> new Event(
+                        event.id(),
+                        event.format(),
+                        event.roomReference(),
+                        event.origin(),
+                        event.sequence(),
+                        event.previous(),
+                        event.parents(),
+                        event.timestamp(),
+                        SalvagedEvent.replaceSender(event.body(), userId)))
                 .map(candidate -> resolveParents(salvaged.replaceEvent(candidate), room))
                 .filter(candidate -> SalvagedEvent.matchesId(candidate.event(), codec))
                 .findFirst()

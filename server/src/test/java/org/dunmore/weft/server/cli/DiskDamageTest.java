@@ -333,10 +333,16 @@ class DiskDamageTest extends FederationFixture {
     @ParameterizedTest
     @ValueSource(strings = {"ROOMS", "USER_ROOMS"})
     void eventsKeepTheirIdsWithoutTheRowsThatNameTheirRoomOrSender(Table table) throws Exception {
+        // A sync records the room in the user's list.
+        alice.get("/sync");
         JsonClient bob = startSplit();
         JsonNode expected = getSummary("north");
 
-        restartWithout(table.createKey(), Table.SEGMENTS.createKey(0, 0), Table.STATE_EVENTS.createKey(), Table.ROOM_CHUNKS.createKey());
+        restartWithout(
+                table.createKey(),
+                Table.SEGMENTS.createKey(0, 0),
+                Table.STATE_EVENTS.createKey(),
+                Table.ROOM_CHUNKS.createKey());
         federation.startServer("south");
 
         waitUntil(() -> getSummary("south").equals(expected));
@@ -346,10 +352,18 @@ class DiskDamageTest extends FederationFixture {
 
     @Test
     void operatorReadsEventsWhoseRoomAndSenderNoRowNames() throws Exception {
-        sendTexts("destroyed", SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        sendTexts(
+                "destroyed",
+                SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
         sendTexts("intact", 2);
 
-        restartWithout(Table.ROOMS.createKey(), Table.USER_ROOMS.createKey(), Table.ORIGINS.createKey(), Table.SEGMENTS.createKey(0, 0), Table.STATE_EVENTS.createKey(), Table.ROOM_CHUNKS.createKey());
+        restartWithout(
+                Table.ROOMS.createKey(),
+                Table.USER_ROOMS.createKey(),
+                Table.ORIGINS.createKey(),
+                Table.SEGMENTS.createKey(0, 0),
+                Table.STATE_EVENTS.createKey(),
+                Table.ROOM_CHUNKS.createKey());
 
         waitUntil(() -> listReports("damaged").toString().contains("/salvaged"));
         String path = listReports("damaged").toString().replaceAll(".*(/rooms/[^/]+/salvaged).*", "$1");
