@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.federation.fanout.MemberRanking;
+import org.dunmore.weft.federation.live.MemberRanking;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.MessageCodec;

@@ -1,4 +1,4 @@
-package org.dunmore.weft.federation.fanout;
+package org.dunmore.weft.federation.live;
 
 import static java.util.Objects.requireNonNull;
 
