@@ -55,10 +55,11 @@ class Connection:
 class User:
     """Each request has its own connection, so a user outlasts restarts and may be shared by threads."""
 
-    def __init__(self, url: str, localpart: str) -> None:
+    def __init__(self, url: str, localpart: str, password: str | None = None) -> None:
         self.url = url
         self.token = ""
-        account = self.send_request("POST", "/register", {"username": localpart, "auth": {"type": "m.login.dummy"}})
+        request = {"username": localpart, "password": password, "auth": {"type": "m.login.dummy"}}
+        account = self.send_request("POST", "/register", request)
         self.token = account["access_token"]
         self.user_id: str = account["user_id"]
 

@@ -31,7 +31,10 @@ public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value)
 
     /** A chunk's key determines its content, and the return of a deleted chunk is harmless, so chunks need no versions. */
     public static boolean isChunk(byte[] key) {
-        return Table.ROOM_CHUNKS.containsKey(key) || Table.UPLOAD_CHUNKS.containsKey(key);
+        return Table.ROOM_CHUNKS.containsKey(key)
+                || Table.UPLOAD_CHUNKS.containsKey(key)
+                || Table.BACKUP_KEYS.containsKey(key)
+                || Table.DEVICE_INBOXES.containsKey(key);
     }
 
     /** Returns false for a row of a table that only another release replicates. */

@@ -51,7 +51,8 @@ public interface KeyValueStore {
         scan(prefix, createEndKey(prefix), visitor);
     }
 
-    private static byte[] createEndKey(byte[] prefix) {
+    /** Returns the least key above all that start with {@code prefix}. */
+    static byte[] createEndKey(byte[] prefix) {
         int length = prefix.length;
         while (prefix[length - 1] == (byte) 0xFF) {
             length--;

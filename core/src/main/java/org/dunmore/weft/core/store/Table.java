@@ -170,6 +170,19 @@ public enum Table {
     UPLOAD_CHUNKS(0x85, Kind.REPLICATED),
     UNARCHIVED_UPLOADS(0x86),
 
+    // Encryption keys and to-device messages: 0xE0-0xF3
+    DEVICE_KEYS(0xE0, Kind.REPLICATED),
+    CROSS_SIGNING_KEYS(0xE1, Kind.REPLICATED),
+    SIGNED_MASTER_KEYS(0xE2, Kind.REPLICATED),
+    ONE_TIME_KEYS(0xE3),
+    KEY_CLAIMS(0xE4, Kind.REPLICATED),
+    BACKUP_VERSIONS(0xE5, Kind.REPLICATED),
+    BACKUP_KEYS(0xE6, Kind.REPLICATED),
+    BACKUP_KEY_OVERFLOW(0xE7, Kind.PRIMARY),
+    DEVICE_INBOXES(0xE8, Kind.REPLICATED),
+    DEVICE_INBOX_OVERFLOW(0xE9, Kind.PRIMARY),
+    TO_DEVICE_TRANSACTIONS(0xEA, Kind.PRIMARY),
+
     // Disk repair: 0x98-0x9F
     DAMAGE_REPORTS(0x98, Kind.PRIMARY),
     /** A rebuild carries these rows over with the events of the rooms. */

@@ -17,7 +17,7 @@ import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Tells clients what this server offers, and that encryption and push are not part of it. */
+/** Tells clients what this server offers, and that push is not part of it. */
 final class CapabilityEndpoints {
     private static final int LATEST_MINOR_VERSION = 12;
 
@@ -53,13 +53,6 @@ final class CapabilityEndpoints {
         routes.addRoute("GET", "/pushers", (_, _) -> Response.fromJson(Map.of("pushers", List.of())));
         routes.addRoute("POST", "/pushers/set", (_, _) -> refuseFeature("push notifications"));
 
-        // Clients cannot finish a login without these. Keys are discarded, so no device appears to support encryption.
-        routes.addRoute("POST", "/keys/upload", (request, _) -> acknowledgeKeys(JsonFields.parseBody(request)));
-        routes.addRoute("POST", "/keys/query", (request, _) -> queryKeys(JsonFields.parseBody(request)));
-        routes.addRoute("GET", "/room_keys/version", (_, _) -> {
-            throw MatrixException.createNotFoundError("this server does not offer key backups");
-        });
-
         // After a 404, Element repeats these requests or shows an error in its settings.
         routes.addRoute("GET", "/account/3pid", (_, _) -> Response.fromJson(Map.of("threepids", List.of())));
         routes.addRoute("GET", "/thirdparty/protocols", (_, _) -> Response.EMPTY_OBJECT);
@@ -71,32 +64,10 @@ final class CapabilityEndpoints {
         information
                 .putObject("m.homeserver")
                 .put("base_url", PublicUrl.getUrl(context.config().client(), request));
-        information.putObject("io.element.e2ee").put("default", false).put("force_disable", true);
-        return Response.fromJson(information);
-    }
-
-    /** Reports the number of uploaded keys, because a client that reads a count of 0 uploads again at once. */
-    private static Response acknowledgeKeys(JsonFields body) {
-        ObjectNode response = JsonFields.createObject();
-        response.putObject("one_time_key_counts")
-                .put("curve25519", 0)
-                .put(
-                        "signed_curve25519",
-                        body.getObjectOrEmpty("one_time_keys").object().size());
-        return Response.fromJson(response);
-    }
-
-    /** Lists each requested user without devices. A client repeats its query at once for a user who is missing. */
-    private static Response queryKeys(JsonFields body) {
-        JsonFields requestedDevices = body.getObject("device_keys");
-        ObjectNode response = JsonFields.createObject();
-        ObjectNode deviceKeys = response.putObject("device_keys");
-        for (String userId : requestedDevices.object().propertyNames()) {
-            var _ = requestedDevices.getStrings(userId);
-            deviceKeys.putObject(userId);
+        if (context.config().client().maxEncryptedMembers() == 0) {
+            information.putObject("io.element.e2ee").put("default", false).put("force_disable", true);
         }
-        response.putObject("failures");
-        return Response.fromJson(response);
+        return Response.fromJson(information);
     }
 
     private static Response refuseFeature(String feature) {

@@ -12,6 +12,7 @@ import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.keys.KeysApi;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.client.room.Aliases;
 import org.dunmore.weft.server.client.room.CatchUpInterceptor;
@@ -58,7 +59,8 @@ public final class ClientApi {
         accounts = new Accounts(context, devices);
         registrationTokens = new RegistrationTokens(context);
         new RegistrationEndpoints(context, accounts, devices, registrationTokens).addRoutes(router);
-        new LoginEndpoints(context, accounts, devices).addRoutes(routes);
+        LoginEndpoints logins = new LoginEndpoints(context, accounts, devices);
+        logins.addRoutes(routes);
 
         router.setInterceptor(new CatchUpInterceptor(context, routes));
         RoomAccess rooms = new RoomAccess(context, accounts);
@@ -67,7 +69,9 @@ public final class ClientApi {
         Aliases aliases = new Aliases(context, rooms, queries, this::getView);
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
-        Memberships memberships = new Memberships(context, rooms, accounts, profiles, queries);
+        KeysApi keys = new KeysApi(
+                context, routes, devices, logins, userId -> getTimeline().wakeUser(userId));
+        Memberships memberships = new Memberships(context, rooms, accounts, profiles, queries, keys.getPolicy());
         Transactions transactions = new Transactions(context);
         profiles.addRoutes(routes);
         aliases.addRoutes(routes);
@@ -108,6 +112,7 @@ public final class ClientApi {
                                 context, rooms, memberships, accounts::canBeMember, accountData::tagNoticeRoom),
                         this::getView)
                 .startChecks();
+        timeline.setSyncExtension(keys.getSyncExtension());
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();

@@ -107,6 +107,7 @@ public record ServerConfig(
      *
      * @param trustedProxies the peers whose {@code X-Forwarded-For} header names the client's address
      * @param publicUrl empty to derive it from each request
+     * @param maxEncryptedMembers the limit on the joined and invited users of an encrypted room; 0 refuses encryption
      * @param tls null for plain HTTP
      */
     public record Client(
@@ -116,8 +117,10 @@ public record ServerConfig(
             Set<InetAddress> trustedProxies,
             String publicUrl,
             RoomVersion defaultRoomVersion,
+            int maxEncryptedMembers,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
+        public static final int DEFAULT_MAX_ENCRYPTED_MEMBERS = 250;
 
         private static Client read(TomlTable table) {
             boolean hasTls = table.hasSetting("tls_certificate_file") || table.hasSetting("tls_key_file");
@@ -128,6 +131,7 @@ public record ServerConfig(
                     table.getIpAddresses("trusted_proxies"),
                     readPublicUrl(table),
                     readRoomVersion(table),
+                    table.getCount("max_encrypted_members", "users", DEFAULT_MAX_ENCRYPTED_MEMBERS, 4096),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),

@@ -89,14 +89,18 @@ final class TomlTable {
 
     /** Returns a whole number of mebibytes in bytes. */
     long getMebibytes(String key, int defaultValue, int maxValue) {
+        return (long) getCount(key, "MiB", defaultValue, maxValue) << 20;
+    }
+
+    int getCount(String key, String unit, int defaultValue, int maxValue) {
         JsonNode value = getValue(
                 key,
                 node -> node.isIntegralNumber()
                         && node.canConvertToInt()
                         && node.asInt() >= 0
                         && node.asInt() <= maxValue,
-                "a whole number of MiB from 0 to " + maxValue);
-        return (long) (hasSetting(key) ? value.asInt() : defaultValue) << 20;
+                "a whole number of " + unit + " from 0 to " + maxValue);
+        return hasSetting(key) ? value.asInt() : defaultValue;
     }
 
     /** Returns the constant whose name, in lower case, is the setting's value. */

@@ -25,6 +25,7 @@ final class Exchange {
     final boolean acceptsChunks;
 
     final boolean isChunked;
+    final int maxBodyBytes;
     private final int maxBodyLength;
 
     /** Outside the heap: a body that waits would be promoted, and a flood of them would cause full collections. */
@@ -41,6 +42,7 @@ final class Exchange {
         this.headBytes = headBytes;
         this.request = request;
         this.clientId = clientId;
+        this.maxBodyBytes = maxBodyBytes;
         isChunked = HttpUtil.isTransferEncodingChunked(head);
         maxBodyLength = isChunked || head.decoderResult().isFailure()
                 ? maxBodyBytes

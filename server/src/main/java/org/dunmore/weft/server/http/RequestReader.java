@@ -100,7 +100,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private void startRequest(HttpRequest head, int headBytes) {
         Request request = new Request(head, new byte[0], channel.remoteAddress().getAddress());
         Exchange exchange = new Exchange(
-                head, headBytes, request, server.router.identifyClient(request), server.limits.maxBodyBytes());
+                head,
+                headBytes,
+                request,
+                server.router.identifyClient(request),
+                server.router.getMaxBodyBytes(head.uri(), server.limits.maxBodyBytes()));
         incoming = exchange;
         if (exchange.isChunked) {
             // The time to decode chunks is not proportional to their bytes, and the head has identified the client.
@@ -139,9 +143,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         BodySink sink = exchange.request.getBodySink();
         if (sink != null) {
             writeToSink(exchange, sink, ByteBufUtil.getBytes(content.content()));
-        } else if (exchange.getBodyLength() + length > server.limits.maxBodyBytes()) {
-            exchange.refusal = MatrixException.createTooLargeError(
-                    "the request body exceeds " + server.limits.maxBodyBytes() + " bytes");
+        } else if (exchange.getBodyLength() + length > exchange.maxBodyBytes) {
+            exchange.refusal =
+                    MatrixException.createTooLargeError("the request body exceeds " + exchange.maxBodyBytes + " bytes");
         } else if (!exchange.tryAppendBody(content.content(), share)) {
             exchange.refusal = ClientShare.createBufferError("request");
         }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +30,7 @@ public final class Router {
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     private final PathNode root = new PathNode();
+    private final Map<Pattern, Integer> bodyLimits = new LinkedHashMap<>();
     private final WaitingBodies waitingBodies = new WaitingBodies();
     private Function<Throwable, Throwable> exceptionMapper = exception -> exception;
     private Interceptor interceptor = (request, handler) -> handler.handleRequest(request);
@@ -95,6 +98,20 @@ public final class Router {
 
     String identifyClient(Request request) {
         return clientIdentifier.apply(request);
+    }
+
+    /** Permits bodies of {@code maxBytes} in the requests whose path starts with a match of {@code pathPrefix}. */
+    public void raiseBodyLimit(Pattern pathPrefix, int maxBytes) {
+        bodyLimits.put(pathPrefix, maxBytes);
+    }
+
+    int getMaxBodyBytes(String uri, int defaultBytes) {
+        for (Map.Entry<Pattern, Integer> limit : bodyLimits.entrySet()) {
+            if (limit.getKey().matcher(uri).lookingAt()) {
+                return limit.getValue();
+            }
+        }
+        return defaultBytes;
     }
 
     public void setInterceptor(Interceptor value) {

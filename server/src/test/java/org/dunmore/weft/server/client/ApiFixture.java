@@ -125,6 +125,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 Set.of(),
                 "",
                 RoomVersion.WEFT_2,
+                ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS,
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);

@@ -26,13 +26,6 @@ class CapabilityTest {
                         .at("/capabilities/m.room_versions/default")
                         .stringValue())
                 .isEqualTo("org.dunmore.weft.2");
-        assertThat(amal.post("/keys/upload", "{'one_time_keys':{'a':1,'b':2}}")
-                        .assertOk()
-                        .at("/one_time_key_counts/signed_curve25519")
-                        .intValue())
-                .isEqualTo(2);
-        amal.post("/keys/query", "{'device_keys':{'@amal:a.test':[],'@bo:b.test':['PHONE']}}")
-                .assertBody("{'device_keys':{'@amal:a.test':{},'@bo:b.test':{}},'failures':{}}");
         amal.post("/keys/query", "{}").assertError(400, "M_MISSING_PARAM");
         amal.post("/keys/query", "{'device_keys':{'@amal:a.test':{}}}").assertError(400, "M_BAD_JSON");
         amal.get("/account/3pid").assertBody("{'threepids':[]}");
@@ -40,21 +33,10 @@ class CapabilityTest {
     }
 
     @Test
-    void encryptionAndPushAreDeclaredAbsent() {
-        amal.get("/.well-known/matrix/client")
-                .assertBody(
-                        "{'m.homeserver':{'base_url':'http://a.test'},'io.element.e2ee':{'default':false,'force_disable':true}}");
+    void pushIsDeclaredAbsent() {
+        amal.get("/.well-known/matrix/client").assertBody("{'m.homeserver':{'base_url':'http://a.test'}}");
         amal.get("/pushers").assertBody("{'pushers':[]}");
         amal.post("/pushers/set", "{}").assertError(403, "M_FORBIDDEN");
-    }
-
-    @Test
-    void encryptionCannotBeEnabled() {
-        String content = "{'algorithm':'m.megolm.v1.aes-sha2'}";
-        amal.put("/rooms/" + amal.createRoom("{}") + "/state/m.room.encryption", content)
-                .assertError(403, "M_FORBIDDEN");
-        amal.post("/createRoom", "{'initial_state':[{'type':'m.room.encryption','content':" + content + "}]}")
-                .assertError(403, "M_FORBIDDEN");
     }
 
     @Test

@@ -30,8 +30,8 @@ class PublicUrlTest {
             String[] parts = header.split(": ", 2);
             head.headers().add(parts[0], parts[1]);
         }
-        var config =
-                new ServerConfig.Client(null, null, false, isTrusted ? Set.of(proxy) : Set.of(), setting, null, null);
+        var config = new ServerConfig.Client(
+                null, null, false, isTrusted ? Set.of(proxy) : Set.of(), setting, null, 0, null);
 
         assertThat(PublicUrl.getUrl(config, new Request(head, new byte[0], proxy)))
                 .isEqualTo(expected);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.Table;
@@ -50,6 +51,8 @@ public final class Devices {
     private final ServerLogGate serverLog;
     private final SecureRandom random = new SecureRandom();
     private final Map<String, Session> sessionsByTokenHash = new LruMap<>(MAX_CACHED_SESSIONS);
+
+    private BiConsumer<String, String> deletionListener = (_, _) -> {};
 
     public Devices(ServerContext context) {
         gateway = context.gateway();
@@ -164,6 +167,41 @@ public final class Devices {
         return listValidDevices(userId).stream().map(Devices::renderDevice).toList();
     }
 
+    /** Sets the callback for the user ID and the device ID of each device that this server deletes. */
+    public void setDeletionListener(BiConsumer<String, String> listener) {
+        deletionListener = listener;
+    }
+
+    public List<String> listDeviceIds(String userId) {
+        return listValidDevices(userId).stream()
+                .map(device -> device.get("device_id").stringValue())
+                .toList();
+    }
+
+    /** Returns {@link Session#deviceNumber}, or null unless the device is logged in. */
+    public @Nullable Long findDeviceNumber(String userId, String deviceId) {
+        ObjectNode device = devices.find(userId, deviceId);
+        return device != null && isValid(device, accounts.find(userId))
+                ? device.get("number").longValue()
+                : null;
+    }
+
+    /** Returns whether the device exists, or is unknown while the server log can still return it. */
+    public boolean mayHaveDevice(String userId, String deviceId) {
+        return hasDevice(userId, deviceId)
+                || (serverLog.mayLackRows()
+                        && !gateway.getReplicatedStore().hasDeletion(devices.encodeKey(userId, deviceId)));
+    }
+
+    /** Deletes a device that lacks a row, unless the server log can still return that. Returns the error for its request. */
+    public MatrixException endIncompleteLogin(Session session, String reason) {
+        if (serverLog.mayLackRows()) {
+            return createTokenError(true);
+        }
+        deleteDevice(session.userId(), session.deviceId());
+        return new MatrixException(401, "M_UNKNOWN_TOKEN", reason);
+    }
+
     boolean hasDevice(String userId, String deviceId) {
         return devices.find(userId, deviceId) != null;
     }
@@ -188,6 +226,7 @@ public final class Devices {
         // An unknown device may be a lost one.
         if (deviceId.length() <= Identifiers.MAX_BYTES) {
             devices.delete(userId, deviceId);
+            deletionListener.accept(userId, deviceId);
         }
     }
 

@@ -195,7 +195,8 @@ public final class LoginEndpoints {
         });
     }
 
-    private CompletableFuture<Response> runAfterPasswordCheck(
+    /** Runs {@code action} if the property {@code auth} of {@code body} has the password, and otherwise asks for that. */
+    public CompletableFuture<Response> runAfterPasswordCheck(
             JsonFields body, Session session, Supplier<CompletableFuture<Void>> action) {
         JsonFields auth = body.getObjectOrEmpty("auth");
         if (!PASSWORD_TYPE.equals(auth.findString("type"))) {

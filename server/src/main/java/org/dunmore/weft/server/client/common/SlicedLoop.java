@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.common;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.FairScheduler;
@@ -26,6 +27,15 @@ public final class SlicedLoop<T> {
         SlicedLoop<T> loop = new SlicedLoop<>(context, elements.iterator(), step);
         loop.runSlice();
         return loop.result;
+    }
+
+    /** Like {@link #runSteps}, for steps that do not wait. */
+    public static <T> CompletableFuture<Void> runActions(
+            ServerContext context, Iterable<T> elements, Consumer<T> action) {
+        return runSteps(context, elements, element -> {
+            action.accept(element);
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     private void runSlice() {

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.room;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.auth.StateChangeParser;
 import org.dunmore.weft.core.event.EventBody;
@@ -49,12 +50,26 @@ public final class CreateRoomEndpoint {
             return memberships
                     .inviteeServers
                     .probeServers(RoomPlan.parseInvitees(body))
+                    .thenCompose(_ -> checkEncryption(body, session))
                     .thenApply(_ -> {
                         routes.requireValidToken(session.tokenHash());
                         ClientErrors.requireStorage(context);
                         return createRoom(routes, body, session);
                     });
         });
+    }
+
+    /** The check may wait for other servers, so it has a plan of its own, whose version and alias do not matter. */
+    private CompletableFuture<Void> checkEncryption(JsonFields body, Session session) {
+        return body.getObjects("initial_state").stream()
+                        .anyMatch(event -> event.getString("type").equals(EventTypes.ENCRYPTION))
+                ? memberships.encryptionPolicy.checkNewRoom(RoomPlan.planEvents(
+                        session.userId(),
+                        new JsonFields(body.object().deepCopy()),
+                        null,
+                        _ -> RoomVersion.MATRIX_12,
+                        memberships))
+                : CompletableFuture.completedFuture(null);
     }
 
     private Response createRoom(SessionRouter routes, JsonFields body, Session session) {

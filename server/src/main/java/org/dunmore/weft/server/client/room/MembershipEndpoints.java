@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -90,6 +91,12 @@ public final class MembershipEndpoints {
             return memberships
                     .inviteeServers
                     .probeServers(newMembership == Membership.INVITE ? List.of(target) : List.of())
+                    .thenCompose(_ -> memberships.encryptionPolicy.checkStateEvent(
+                            roomId,
+                            session.userId(),
+                            EventTypes.MEMBER,
+                            target,
+                            () -> memberships.createContent(target, newMembership)))
                     .thenCompose(_ -> rooms.prepareRoom(roomId))
                     .thenApply(_ -> {
                         Room room = rooms.getJoinedRoom(roomId, session.userId());

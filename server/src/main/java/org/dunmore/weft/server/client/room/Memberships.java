@@ -20,6 +20,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.client.keys.EncryptionPolicy;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Memberships {
     final PendingJoins pendingJoins;
     final InviteeServers inviteeServers;
+    final EncryptionPolicy encryptionPolicy;
     final ForgottenRooms forgottenRooms;
 
     private final ServerContext context;
@@ -38,7 +40,13 @@ public final class Memberships {
     private final DeferredLeaves deferredLeaves;
 
     public Memberships(
-            ServerContext context, RoomAccess rooms, Accounts accounts, Profiles profiles, RemoteQueries queries) {
+            ServerContext context,
+            RoomAccess rooms,
+            Accounts accounts,
+            Profiles profiles,
+            RemoteQueries queries,
+            EncryptionPolicy encryptionPolicy) {
+        this.encryptionPolicy = encryptionPolicy;
         this.context = context;
         this.rooms = rooms;
         this.accounts = accounts;

@@ -143,10 +143,6 @@ public final class RoomAccess {
         if (type.isEmpty()) {
             throw MatrixException.createInvalidParameterError("the event type must not be empty");
         }
-        if (type.equals("m.room.encryption") && stateKey != null) {
-            // This event cannot be undone, and without key exchange nobody could read the room's later messages.
-            throw MatrixException.createForbiddenError("this server does not offer end-to-end encryption");
-        }
         if (type.equals("m.room.server_acl") && stateKey != null) {
             throw MatrixException.createForbiddenError(
                     "servers do not enforce m.room.server_acl; seal the server instead");

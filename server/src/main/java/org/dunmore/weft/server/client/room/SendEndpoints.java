@@ -121,6 +121,15 @@ public final class SendEndpoints {
                 && JsonFields.parseBody(request).getString("membership").equals(Membership.JOIN.getJsonValue());
         request.permitBodyEviction();
         return (isOwnJoin ? memberships.prepareJoin(roomId, sender, List.of()) : rooms.prepareRoom(roomId))
+                .thenCompose(room -> memberships
+                        .encryptionPolicy
+                        .checkStateEvent(
+                                roomId,
+                                sender,
+                                type,
+                                stateKey,
+                                () -> JsonFields.parseBody(request).object())
+                        .thenApply(_ -> room))
                 .thenApply(room -> {
                     routes.requireValidToken(session.tokenHash());
                     JsonFields content = JsonFields.parseBody(request);

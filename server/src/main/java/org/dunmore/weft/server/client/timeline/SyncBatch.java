@@ -170,7 +170,8 @@ final class SyncBatch {
         }
     }
 
-    Response toResponse(String tokenText, boolean isRolledBack) {
+    Response toResponse(String tokenText, boolean isRolledBack, byte[] extensionProperties) {
+        response.extensionProperties = extensionProperties;
         response.isRolledBack = isRolledBack;
         return response.toResponse(options, tokenText, hasBacklog);
     }

@@ -36,12 +36,17 @@ final class SyncEndpoint {
     private final Cache<SyncOptions.Parameters, SyncOptions> optionsCache = SyncOptions.createCache();
     private final ResponseBatcher batcher;
     private final TimeSource time;
+    private SyncExtension extension = (_, _) -> new SyncExtension.Update("", new byte[0], false);
     private long unfinishedBytes;
 
     SyncEndpoint(TimelineServices services, ResponseBatcher batcher, TimeSource time) {
         this.batcher = batcher;
         this.time = time;
         this.services = services;
+    }
+
+    void setExtension(SyncExtension value) {
+        extension = value;
     }
 
     CompletableFuture<Response> getSync(Request request) {
@@ -68,6 +73,7 @@ final class SyncEndpoint {
                 user,
                 parsed.options(),
                 token,
+                token.equals(SyncToken.INITIAL) ? null : SyncExtension.getCursor(request.getQueryParameter("since")),
                 request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         services.deliveredLevels().recordSyncRequest(viewer.tokenHash(), request.findQueryParameter("since"));
         user.pollCount++;
@@ -90,6 +96,7 @@ final class SyncEndpoint {
         private final Viewer viewer;
         private final SyncUser user;
         private final SyncOptions options;
+        private final @Nullable String extensionCursor;
         private final long deadlineMillis;
         private final long previousResponseMillis;
         private final boolean isLongPoll;
@@ -120,7 +127,9 @@ final class SyncEndpoint {
                 SyncUser user,
                 SyncOptions options,
                 SyncToken token,
+                @Nullable String extensionCursor,
                 int timeoutMillis) {
+            this.extensionCursor = extensionCursor;
             pendingResponse = response;
             this.viewer = viewer;
             this.user = user;
@@ -280,17 +289,20 @@ final class SyncEndpoint {
             long now = time.getMonotonicMillis();
             boolean wasImmediate = isImmediate();
             token = batch.finishBatch();
+            SyncExtension.Update deviceUpdate = extension.readUpdate(viewer, extensionCursor);
             boolean isDue = wasImmediate
+                    || deviceUpdate.isUrgent()
                     || !batch.isEmpty()
                     || ((isRolledBack || now >= deadlineMillis) && !batch.hasBacklog());
             if (isDue) {
-                String tokenText = services.tokens().formatToken(token, viewer);
+                String tokenText =
+                        SyncExtension.appendCursor(services.tokens().formatToken(token, viewer), deviceUpdate.cursor());
                 user.setIssuedToken(tokenText, token);
                 if (isLongPoll && !batch.isEmpty()) {
                     user.lastResponseMillis = now;
                 }
                 close();
-                response.complete(batch.toResponse(tokenText, isRolledBack));
+                response.complete(batch.toResponse(tokenText, isRolledBack, deviceUpdate.properties()));
                 batch.prefetchNextPages();
                 return;
             }

@@ -210,6 +210,13 @@ final class SyncRegistry {
         return !recovery.isReady(null) || recovery.isIncomplete(roomId);
     }
 
+    void wakeUser(String userId) {
+        SyncUser user = usersById.get(userId);
+        if (user != null) {
+            user.wakeWaiters();
+        }
+    }
+
     void handleAccountData(String userId, @Nullable RoomId roomId) {
         Room room = roomId == null ? null : context.rooms().findRoom(roomId);
         if (room != null && room.getStateGraph().namesUser(userId)) {

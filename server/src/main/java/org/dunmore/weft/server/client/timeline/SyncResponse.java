@@ -12,9 +12,6 @@ final class SyncResponse {
     /** The usual size of the JSON around the events of a room, and around the rooms. */
     private static final int ENVELOPE_BYTES = 256;
 
-    /** An absent count means 0, after which Element uploads this many keys again, although the server discards them. */
-    private static final int ONE_TIME_KEY_COUNT = 50;
-
     /** Most bytes of a backlog are in chunks, which do not pass through the buffer. */
     private static final int MAX_BACKLOG_BUFFER_BYTES = 16 << 10;
 
@@ -26,6 +23,9 @@ final class SyncResponse {
 
     final InviteUpdates invites;
     List<byte[]> accountData = List.of();
+
+    /** See {@link SyncExtension.Update#properties}. */
+    byte[] extensionProperties = {};
 
     /** Whether the client may hold events and rooms that the server has lost. */
     boolean isRolledBack;
@@ -57,9 +57,9 @@ final class SyncResponse {
         if (isRolledBack) {
             output.writeBoolean("org.dunmore.weft.rolled_back", true);
         }
-        output.beginObject("device_one_time_keys_count")
-                .writeNumber("signed_curve25519", ONE_TIME_KEY_COUNT)
-                .endObject();
+        if (extensionProperties.length > 0) {
+            output.beginValue().writeBytes(extensionProperties);
+        }
         output.beginObject("rooms").beginObject("join");
         joinedRooms.forEach(update -> update.write(syncOutput));
         output.endObject().beginObject("leave");

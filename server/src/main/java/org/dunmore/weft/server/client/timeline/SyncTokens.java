@@ -73,7 +73,11 @@ final class SyncTokens {
     SyncToken parseToken(String text, Viewer viewer, String parameterName) {
         try {
             if (hasTokenPrefix(text)) {
-                return decodeToken(text.charAt(0), Base64.getUrlDecoder().decode(text.substring(1)), viewer);
+                return decodeToken(
+                        text.charAt(0),
+                        Base64.getUrlDecoder()
+                                .decode(SyncExtension.removeCursor(text).substring(1)),
+                        viewer);
             }
         } catch (MalformedDataException | IllegalArgumentException e) {
             throw createTokenError(parameterName);

@@ -90,6 +90,15 @@ public final class TimelineApi {
         services.registry().handleAccountData(userId, roomId);
     }
 
+    public void setSyncExtension(SyncExtension extension) {
+        sync.setExtension(extension);
+    }
+
+    /** Makes the waiting sync requests of {@code userId} ask the {@link SyncExtension} again. */
+    public void wakeUser(String userId) {
+        services.registry().wakeUser(userId);
+    }
+
     /** Call it after each new receipt in {@code room}. */
     public void handleReceipt(Room room) {
         services.registry().handleRoomChange(room);

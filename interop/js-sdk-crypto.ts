@@ -1,0 +1,86 @@
+// One device of matrix-js-sdk with Rust cryptography. Each input line is a JSON command, and gets one line of JSON.
+// Arguments: the server's URL, the user's ID, the device's ID and the access token.
+import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
+import { ClientEvent, createClient, MatrixEvent, SyncState } from "matrix-js-sdk";
+import { decodeRecoveryKey } from "matrix-js-sdk/lib/crypto-api/index.js";
+
+const POLL_MILLIS = 20;
+
+// The SDK logs through the console, and standard output carries the results.
+console.log = console.debug = console.info = console.warn = console.error = () => {};
+
+const [baseUrl = "", userId = "", deviceId = "", accessToken] = process.argv.slice(2);
+let recoveryKey = "";
+const client = createClient({
+  baseUrl,
+  userId,
+  deviceId,
+  accessToken,
+  cryptoCallbacks: {
+    getSecretStorageKey: async ({ keys }) => [Object.keys(keys)[0] ?? "", decodeRecoveryKey(recoveryKey)],
+  },
+});
+await client.initRustCrypto({ useIndexedDB: false });
+const cryptoApi = client.getCrypto();
+if (!cryptoApi) {
+  throw new Error("initRustCrypto() created no cryptography module");
+}
+const firstSync = new Promise<void>((resolve) =>
+  client.on(ClientEvent.Sync, (state) => state === SyncState.Syncing && resolve()),
+);
+await Promise.all([firstSync, client.startClient({ lazyLoadMembers: true })]);
+
+const commands: Record<string, (...parameters: never[]) => Promise<unknown>> = {
+  async sendMessages(roomId: string, memberCount: number, bodies: string[]) {
+    while (
+      client.getRoom(roomId)?.getInvitedAndJoinedMemberCount() !== memberCount ||
+      client.getRoom(roomId)?.getMyMembership() !== "join" ||
+      !(await cryptoApi.isEncryptionEnabledInRoom(roomId))
+    ) {
+      await setTimeout(POLL_MILLIS);
+    }
+    for (const body of bodies) {
+      await client.sendTextMessage(roomId, body);
+    }
+  },
+
+  /** Returns the body of each event, or null if its key has not arrived. */
+  async decryptEvents(events: object[]) {
+    client.retryImmediately();
+    const bodies = [];
+    for (const event of events.map((json) => new MatrixEvent(json))) {
+      await client.decryptEventIfNeeded(event);
+      bodies.push(event.isDecryptionFailure() ? null : event.getContent().body);
+    }
+    return bodies;
+  },
+
+  /** Creates cross-signing keys and a key backup, and returns their recovery key. */
+  async createIdentity() {
+    const key = await cryptoApi.createRecoveryKeyFromPassphrase();
+    recoveryKey = key.encodedPrivateKey ?? "";
+    await cryptoApi.bootstrapCrossSigning({});
+    await cryptoApi.bootstrapSecretStorage({ createSecretStorageKey: async () => key, setupNewKeyBackup: true });
+    return recoveryKey;
+  },
+
+  /** Cross-signs this device, and returns the number of room keys in the backup. */
+  async recoverIdentity(key: string) {
+    recoveryKey = key;
+    await cryptoApi.userHasCrossSigningKeys();
+    await cryptoApi.bootstrapCrossSigning({});
+    await cryptoApi.loadSessionBackupPrivateKeyFromSecretStorage();
+    return (await cryptoApi.restoreKeyBackup()).total;
+  },
+
+  async isCrossSigned(otherUserId: string, otherDeviceId: string) {
+    return (await cryptoApi.getDeviceVerificationStatus(otherUserId, otherDeviceId))?.signedByOwner;
+  },
+};
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const [name, ...parameters]: [string, ...never[]] = JSON.parse(line);
+  process.stdout.write(`${JSON.stringify((await commands[name]?.(...parameters)) ?? null)}\n`);
+}
+process.exit(0);

@@ -1,0 +1,211 @@
+package org.dunmore.weft.server.client.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.serverlog.SerialNumbers;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.dunmore.weft.server.client.keys.BackupKeys.Backup;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The endpoints under {@code /room_keys}: the versions of a user's key backup, and their keys. */
+final class BackupEndpoints {
+    private static final int MAX_VERSIONS_PER_USER = 64;
+    private static final int MAX_KEYS_PER_USER = 200_000;
+    private static final int MAX_AUTH_DATA_BYTES = 32 << 10;
+    private static final int MAX_KEY_BYTES = 4096;
+    private static final String VERSION = "version";
+    private static final String ALGORITHM = "algorithm";
+    private static final String AUTH_DATA = "auth_data";
+
+    /** The property of a request body that holds the children of a path, by the length of that path. */
+    private static final List<String> CHILD_PROPERTIES = List.of("rooms", "sessions");
+
+    private final ServerContext context;
+    private final JsonTable versions;
+    private final BackupKeys keys;
+
+    BackupEndpoints(ServerContext context) {
+        this.context = context;
+        versions = new JsonTable(context.store(), Table.BACKUP_VERSIONS);
+        keys = new BackupKeys(context);
+    }
+
+    void addRoutes(SessionRouter routes) {
+        routes.addWriteRoute("POST", "/room_keys/version", this::createVersion);
+        routes.addRoute("GET", "/room_keys/version", this::getVersion);
+        routes.addRoute("GET", "/room_keys/version/{version}", this::getVersion);
+        routes.addWriteRoute("PUT", "/room_keys/version/{version}", this::updateVersion);
+        routes.addAsyncWriteRoute("DELETE", "/room_keys/version/{version}", this::deleteVersion);
+        for (String suffix : List.of("", "/{roomId}", "/{roomId}/{sessionId}")) {
+            routes.addRoute("GET", "/room_keys/keys" + suffix, this::getKeys);
+            routes.addAsyncWriteRoute("PUT", "/room_keys/keys" + suffix, this::putKeys);
+            routes.addAsyncWriteRoute("DELETE", "/room_keys/keys" + suffix, this::deleteKeys);
+        }
+    }
+
+    private Response createVersion(Request request, Session session) {
+        ObjectNode row = parseVersion(JsonFields.parseBody(request));
+        versions.requireCountBelow(MAX_VERSIONS_PER_USER, "backup versions for a user", session.userId());
+        String version = Long.toString(SerialNumbers.createNumber(
+                context.gateway().getReplicatedStore(), context.time().getWallMillis()));
+        versions.put(row.put(VERSION, version), session.userId(), version);
+        return Response.fromJson(Map.of(VERSION, version));
+    }
+
+    private Response getVersion(Request request, Session session) {
+        Backup backup = getBackup(session, request.findPathParameter(VERSION));
+        return Response.fromJson(readVersion(backup).setAll(renderSummary(backup)));
+    }
+
+    private Response updateVersion(Request request, Session session) {
+        Backup backup = getBackup(session, request.getPathParameter(VERSION));
+        JsonFields body = JsonFields.parseBody(request);
+        ObjectNode row = parseVersion(body);
+        if (!body.getString(VERSION, backup.version()).equals(backup.version())
+                || !row.get(ALGORITHM).equals(readVersion(backup).get(ALGORITHM))) {
+            throw MatrixException.createInvalidParameterError("version and algorithm must equal those of the backup");
+        }
+        versions.put(row.put(VERSION, backup.version()), backup.userId(), backup.version());
+        return Response.EMPTY_OBJECT;
+    }
+
+    /** The version is deleted last, so that a crash leaves no keys that no request can delete. */
+    private CompletableFuture<Response> deleteVersion(Request request, Session session) {
+        Backup backup = getBackup(session, request.getPathParameter(VERSION));
+        return keys.deleteKeys(backup, List.of()).thenApply(_ -> {
+            versions.delete(backup.userId(), backup.version());
+            return Response.EMPTY_OBJECT;
+        });
+    }
+
+    private Response getKeys(Request request, Session session) {
+        Backup backup = getBackup(session, request.getQueryParameter(VERSION));
+        if (context.gateway().getServerLog().hasUnreturnedRecords()) {
+            throw ClientErrors.createCatchingUpError("key backups", "retry later");
+        }
+        List<String> path = parsePath(request);
+        if (path.size() < CHILD_PROPERTIES.size()) {
+            return Response.fromChunks("application/json", keys.renderKeys(backup, path));
+        }
+        JsonNode key = keys.findKey(backup, path);
+        if (key == null) {
+            throw createAbsenceError("the backup has no key of this session");
+        }
+        return Response.fromJson(key);
+    }
+
+    private CompletableFuture<Response> putKeys(Request request, Session session) {
+        String version = request.getQueryParameter(VERSION);
+        Backup backup = getBackup(session, null);
+        if (!backup.version().equals(version)) {
+            ObjectNode error = JsonFields.createObject()
+                    .put("errcode", "M_WRONG_ROOM_KEYS_VERSION")
+                    .put("error", "query parameter version is not the current version of the backup")
+                    .put("current_version", backup.version());
+            return CompletableFuture.completedFuture(Response.fromJson(error).withStatus(403));
+        }
+        Map<List<String>, JsonNode> keysByPath = new LinkedHashMap<>();
+        collectKeys(parsePath(request), JsonFields.parseBody(request), keysByPath);
+        int storedCount = streamBackups(session)
+                .mapToInt(stored -> keys.getSummary(stored).rowCount())
+                .sum();
+        if (storedCount + keysByPath.size() > MAX_KEYS_PER_USER) {
+            throw MatrixException.createTooLargeError(
+                    "the user's backups have " + storedCount + " keys; the limit is " + MAX_KEYS_PER_USER);
+        }
+        return SlicedLoop.runActions(
+                        context,
+                        keysByPath.entrySet(),
+                        entry -> keys.mergeKey(backup, entry.getKey(), entry.getValue()))
+                .thenApply(_ -> Response.fromJson(renderSummary(backup)));
+    }
+
+    private CompletableFuture<Response> deleteKeys(Request request, Session session) {
+        Backup backup = getBackup(session, request.getQueryParameter(VERSION));
+        return keys.deleteKeys(backup, parsePath(request)).thenApply(_ -> Response.fromJson(renderSummary(backup)));
+    }
+
+    private static void collectKeys(List<String> path, JsonFields body, Map<List<String>, JsonNode> keysByPath) {
+        if (path.size() < CHILD_PROPERTIES.size()) {
+            JsonFields children = body.getObject(CHILD_PROPERTIES.get(path.size()));
+            for (String name : children.object().propertyNames()) {
+                collectKeys(
+                        Stream.concat(path.stream(), Stream.of(name)).toList(), children.getObject(name), keysByPath);
+            }
+            return;
+        }
+        path.forEach(id -> JsonFields.requireMaxBytes("a room ID or session ID", id, Identifiers.MAX_BYTES));
+        ObjectNode key = JsonFields.createObject().put("is_verified", body.getBoolean("is_verified", false));
+        for (String name : List.of("first_message_index", "forwarded_count")) {
+            key.put(name, body.requireProperty(name).getCount(name, 0));
+        }
+        key.set("session_data", body.getObject("session_data").object());
+        JsonFields.requireSize("the key of session " + path.getLast(), JsonFields.serializeValue(key), MAX_KEY_BYTES);
+        keysByPath.put(path, key);
+    }
+
+    /** Returns the latest backup if {@code version} is null. */
+    private Backup getBackup(Session session, @Nullable String version) {
+        return streamBackups(session)
+                .filter(backup -> version == null || backup.version().equals(version))
+                .max(Comparator.comparingLong(backup -> Long.parseLong(backup.version())))
+                .orElseThrow(() -> createAbsenceError("the user has no such key backup"));
+    }
+
+    /** After a 404, a client creates a new backup, which would hide one that can still return. */
+    private MatrixException createAbsenceError(String message) {
+        return context.gateway().getRecovery().isLossSuspected()
+                        && context.gateway().getServerLog().mayLackRows()
+                ? ClientErrors.createCatchingUpError("key backups", "retry later")
+                : MatrixException.createNotFoundError(message);
+    }
+
+    private Stream<Backup> streamBackups(Session session) {
+        return versions.list(session.userId()).stream()
+                .map(row -> new Backup(session.userId(), row.get(VERSION).stringValue()));
+    }
+
+    private ObjectNode readVersion(Backup backup) {
+        return requireNonNull(versions.find(backup.userId(), backup.version()));
+    }
+
+    private ObjectNode renderSummary(Backup backup) {
+        BackupKeys.Summary summary = keys.getSummary(backup);
+        return JsonFields.createObject()
+                .put("count", summary.rowCount())
+                .put("etag", Long.toHexString(summary.digest()));
+    }
+
+    private static ObjectNode parseVersion(JsonFields body) {
+        ObjectNode authData = body.getObject(AUTH_DATA).object();
+        JsonFields.requireSize(AUTH_DATA, JsonFields.serializeValue(authData), MAX_AUTH_DATA_BYTES);
+        return JsonFields.createObject()
+                .put(ALGORITHM, JsonFields.requireMaxBytes(ALGORITHM, body.getString(ALGORITHM), Identifiers.MAX_BYTES))
+                .set(AUTH_DATA, authData);
+    }
+
+    private static List<String> parsePath(Request request) {
+        return Stream.of("roomId", "sessionId")
+                .flatMap(name -> Stream.ofNullable(request.findPathParameter(name)))
+                .toList();
+    }
+}

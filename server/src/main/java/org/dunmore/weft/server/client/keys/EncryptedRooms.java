@@ -1,0 +1,147 @@
+package org.dunmore.weft.server.client.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateCategory;
+import org.dunmore.weft.core.state.StateEvent;
+
+/** The encrypted rooms and their members, which are the joined and the invited users. It follows state changes on demand. */
+final class EncryptedRooms {
+
+    /** A room whose state has once been larger is searched at each query, because a member can invite invented users. */
+    private static final int MAX_INDEXED_STATE_SIZE = 4096;
+
+    private final String serverName;
+    private final Map<Room, IndexedRoom> indexedRooms = new LinkedHashMap<>();
+    private final Map<String, Set<IndexedRoom>> roomsByUser = new HashMap<>();
+    private final Set<IndexedRoom> largeRooms = new LinkedHashSet<>();
+    private final SequencedSet<Room> changedRooms = new LinkedHashSet<>();
+    private BiConsumer<IndexedRoom, String> membershipListener = (_, _) -> {};
+    private boolean hasIndexed;
+
+    /** One room at its last indexed state, which is empty while the room is not encrypted. */
+    static final class IndexedRoom {
+        final Set<String> localMembers = new LinkedHashSet<>();
+        private RoomState state = RoomState.EMPTY;
+
+        boolean hasMember(String userId) {
+            return isMember(state.getMembership(userId));
+        }
+
+        Stream<String> streamMembers() {
+            return EncryptedRooms.streamMembers(state);
+        }
+    }
+
+    EncryptedRooms(RoomRegistry rooms) {
+        serverName = rooms.getServerName();
+        changedRooms.addAll(rooms.getRooms());
+        rooms.addTypeListener(EventTypes.ENCRYPTION, (room, _) -> changedRooms.add(room));
+        rooms.addAppendListener(room -> {
+            if (indexedRooms.containsKey(room)) {
+                changedRooms.add(room);
+            }
+        });
+        rooms.addDeletionListener(room -> {
+            changedRooms.remove(room);
+            IndexedRoom indexed = indexedRooms.remove(room);
+            if (indexed != null) {
+                largeRooms.remove(indexed);
+                roomsByUser.values().removeIf(userRooms -> userRooms.remove(indexed) && userRooms.isEmpty());
+            }
+        });
+    }
+
+    static boolean isEncrypted(RoomState state) {
+        return state.get(EventTypes.ENCRYPTION, "") != null;
+    }
+
+    static Stream<String> streamMembers(RoomState state) {
+        return state.selectEvents(StateCategory.JOIN, StateCategory.INVITE).stream()
+                .map(StateEvent::getStateKey);
+    }
+
+    /** Sets the callback for each user whose membership {@link #updateIndex} finds changed. */
+    void setMembershipListener(BiConsumer<IndexedRoom, String> listener) {
+        membershipListener = listener;
+    }
+
+    List<IndexedRoom> listRooms(String userId) {
+        updateIndex();
+        return Stream.concat(
+                        roomsByUser.getOrDefault(userId, Set.of()).stream(),
+                        largeRooms.stream().filter(room -> room.hasMember(userId)))
+                .distinct()
+                .toList();
+    }
+
+    void updateIndex() {
+        while (!changedRooms.isEmpty()) {
+            Room room = changedRooms.removeFirst();
+            if (indexedRooms.containsKey(room)
+                    || !room.getStateGraph()
+                            .listEventsOfKey(EventTypes.ENCRYPTION, "")
+                            .isEmpty()) {
+                RoomState state = room.getCurrentState();
+                updateRoom(
+                        indexedRooms.computeIfAbsent(room, _ -> new IndexedRoom()),
+                        isEncrypted(state) ? state : RoomState.EMPTY);
+            }
+        }
+        hasIndexed = true;
+    }
+
+    private void updateRoom(IndexedRoom room, RoomState state) {
+        RoomState oldState = room.state;
+        room.state = state;
+        if (state.size() > MAX_INDEXED_STATE_SIZE) {
+            largeRooms.add(room);
+        }
+        state.forEachDifference(oldState, (oldEvent, newEvent) -> {
+            Membership oldMembership = oldEvent == null ? Membership.NONE : oldEvent.getMembership();
+            Membership membership = newEvent == null ? Membership.NONE : newEvent.getMembership();
+            String userId =
+                    requireNonNull(newEvent == null ? oldEvent : newEvent).getStateKey();
+            if (isMember(membership) != isMember(oldMembership)) {
+                updateMember(room, userId, isMember(membership));
+            }
+            if (hasIndexed && membership != oldMembership && (isMember(membership) || isMember(oldMembership))) {
+                membershipListener.accept(room, userId);
+            }
+        });
+    }
+
+    private void updateMember(IndexedRoom room, String userId, boolean isMember) {
+        String memberServer = Identifiers.getServerName(userId);
+        if (!isMember) {
+            room.localMembers.remove(userId);
+            roomsByUser.computeIfPresent(userId, (_, rooms) -> rooms.remove(room) && rooms.isEmpty() ? null : rooms);
+            return;
+        }
+        if (memberServer.equals(serverName)) {
+            room.localMembers.add(userId);
+        }
+        if (!largeRooms.contains(room)) {
+            roomsByUser.computeIfAbsent(userId, _ -> new LinkedHashSet<>(2)).add(room);
+        }
+    }
+
+    private static boolean isMember(Membership membership) {
+        return membership == Membership.JOIN || membership == Membership.INVITE;
+    }
+}

@@ -1,0 +1,117 @@
+package org.dunmore.weft.server.client.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.dunmore.weft.core.auth.JoinRule;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Refuses a client's request that would make an encrypted room public or too large, or give it a member whom keys cannot
+ * reach. Each check completes normally, or throws or fails with {@link MatrixException}.
+ */
+public final class EncryptionPolicy {
+    private static final CompletableFuture<Void> PERMITTED = CompletableFuture.completedFuture(null);
+    private static final String PUBLIC = JoinRule.PUBLIC.getJsonValue();
+
+    private final ServerContext context;
+    private final int maxMemberCount;
+
+    EncryptionPolicy(ServerContext context) {
+        this.context = context;
+        maxMemberCount = context.config().client().maxEncryptedMembers();
+    }
+
+    /** Checks the initial events of an encrypted room. */
+    public CompletableFuture<Void> checkNewRoom(List<EventBody> events) {
+        Set<String> members = new LinkedHashSet<>();
+        for (EventBody event : events) {
+            switch (event.type()) {
+                case EventTypes.ENCRYPTION -> requireAlgorithm(Contents.parseContent(event));
+                case EventTypes.JOIN_RULES -> requireJoinRule(getJoinRule(Contents.parseContent(event)));
+                case EventTypes.MEMBER -> members.add(requireNonNull(event.stateKey()));
+                default -> {}
+            }
+        }
+        return checkMembers(members.size(), members);
+    }
+
+    public CompletableFuture<Void> checkStateEvent(
+            RoomId roomId, String senderId, String type, String stateKey, Supplier<ObjectNode> content) {
+        Room room = context.rooms().findRoom(roomId);
+        RoomState state = room == null ? RoomState.EMPTY : room.getCurrentState();
+        // A refusal would describe the room to a user who is not in it.
+        if (state.getMembership(senderId) != Membership.JOIN) {
+            return PERMITTED;
+        }
+        if (type.equals(EventTypes.ENCRYPTION)) {
+            requireAlgorithm(content.get());
+            requireJoinRule(state.getJoinRule());
+            List<String> members = EncryptedRooms.streamMembers(state).toList();
+            return checkMembers(members.size(), members);
+        }
+        if (!EncryptedRooms.isEncrypted(state)) {
+            return PERMITTED;
+        }
+        if (type.equals(EventTypes.JOIN_RULES)) {
+            requireJoinRule(getJoinRule(content.get()));
+        } else if (type.equals(EventTypes.MEMBER)
+                && Identifiers.isUserId(stateKey)
+                && Membership.parse(content.get().path("membership").stringValue("")) == Membership.INVITE) {
+            return checkMembers(
+                    1
+                            + EncryptedRooms.streamMembers(state)
+                                    .filter(userId -> !userId.equals(stateKey))
+                                    .count(),
+                    List.of(stateKey));
+        }
+        return PERMITTED;
+    }
+
+    private CompletableFuture<Void> checkMembers(long memberCount, Collection<String> newMembers) {
+        if (memberCount > maxMemberCount) {
+            throw MatrixException.createForbiddenError("the encrypted room would have " + memberCount
+                    + " joined and invited users, and client.max_encrypted_members is " + maxMemberCount
+                    + ": each room key costs 1.4 kB for each device");
+        }
+        for (String userId : newMembers) {
+            if (!Identifiers.isUserOfServer(userId, context.serverName())) {
+                throw MatrixException.createForbiddenError(
+                        "room keys cannot reach " + userId + ", who belongs to another server");
+            }
+        }
+        return PERMITTED;
+    }
+
+    private void requireJoinRule(String joinRule) {
+        if (joinRule.equals(PUBLIC)) {
+            throw MatrixException.createForbiddenError(
+                    "a public room cannot be encrypted: anyone could join and read it, and each room key costs 1.4 kB for each device");
+        }
+    }
+
+    /** The event cannot be undone, and clients cannot send in a room whose algorithm is missing. */
+    private static void requireAlgorithm(ObjectNode content) {
+        var _ = new JsonFields(content).getString("algorithm");
+    }
+
+    private static String getJoinRule(ObjectNode content) {
+        return content.path("join_rule").stringValue("");
+    }
+}

@@ -1,0 +1,152 @@
+package org.dunmore.weft.server.client.keys;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.SlicedLoop;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Answers {@code /keys/query} and {@code /keys/claim}. A user whose keys are unknown is a failure, never an empty list. */
+final class KeyQueries {
+    private static final int MAX_USERS_PER_REQUEST = 10_000;
+    private static final int MAX_CLAIMS_PER_REQUEST = 4096;
+    private static final String FAILURES = "failures";
+    private static final String ONE_TIME_KEYS = "one_time_keys";
+
+    private final ServerContext context;
+    private final LocalKeys localKeys;
+    private final OneTimeKeys oneTimeKeys;
+    private final CrossSigning crossSigning;
+
+    KeyQueries(ServerContext context, LocalKeys localKeys, OneTimeKeys oneTimeKeys, CrossSigning crossSigning) {
+        this.context = context;
+        this.localKeys = localKeys;
+        this.oneTimeKeys = oneTimeKeys;
+        this.crossSigning = crossSigning;
+    }
+
+    @Nullable
+    UserKeys findUserKeys(String userId) {
+        return isLocal(userId) ? localKeys.getUserKeys(userId) : null;
+    }
+
+    CompletableFuture<Response> queryKeys(Request request, Session session) {
+        JsonFields requested = parseUsers(JsonFields.parseBody(request), UserKeys.DEVICE_KEYS);
+        Map<String, List<String>> deviceIdsByUser = new LinkedHashMap<>();
+        requested.object().propertyNames().forEach(userId -> deviceIdsByUser.put(userId, requested.getStrings(userId)));
+        ObjectNode response = JsonFields.createObject();
+        List.of(UserKeys.DEVICE_KEYS, FAILURES).forEach(response::putObject);
+        Stream.of(KeyUsage.values()).forEach(usage -> response.putObject(getSectionName(usage)));
+        return runInSlices(
+                        deviceIdsByUser,
+                        (userId, deviceIds) -> addUserKeys(response, session.userId(), userId, deviceIds))
+                .thenApply(_ -> Response.fromJson(response));
+    }
+
+    CompletableFuture<Response> claimKeys(Request request) {
+        Map<DeviceAddress, String> algorithms = parseClaims(JsonFields.parseBody(request));
+        ObjectNode response = JsonFields.createObject();
+        List.of(ONE_TIME_KEYS, FAILURES).forEach(response::putObject);
+        return runInSlices(algorithms, (device, algorithm) -> {
+                    if (isLocal(device.userId())) {
+                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm));
+                    } else {
+                        addFailure(response, device.userId());
+                    }
+                })
+                .thenApply(_ -> Response.fromJson(response));
+    }
+
+    private void addUserKeys(ObjectNode response, String requesterId, String userId, List<String> deviceIds) {
+        UserKeys keys = findUserKeys(userId);
+        if (keys == null) {
+            addFailure(response, userId);
+            return;
+        }
+        ObjectNode devices = response.withObjectProperty(UserKeys.DEVICE_KEYS).putObject(userId);
+        keys.getDeviceKeys().forEachEntry(devices::set);
+        if (!deviceIds.isEmpty()) {
+            devices.retain(deviceIds);
+        }
+        for (KeyUsage usage : KeyUsage.values()) {
+            ObjectNode key = userId.equals(requesterId)
+                    ? localKeys.findCrossSigningKey(userId, usage)
+                    : keys.findCrossSigningKey(usage);
+            if (key != null) {
+                if (usage == KeyUsage.MASTER) {
+                    crossSigning.addPrivateSignature(requesterId, userId, key);
+                }
+                response.withObjectProperty(getSectionName(usage)).set(userId, key);
+            }
+        }
+    }
+
+    private static void addClaimedKey(ObjectNode response, DeviceAddress device, @Nullable ObjectNode key) {
+        if (key != null) {
+            response.withObjectProperty(ONE_TIME_KEYS)
+                    .withObjectProperty(device.userId())
+                    .set(device.deviceId(), key);
+        }
+    }
+
+    private static void addFailure(ObjectNode response, String userId) {
+        response.withObjectProperty(FAILURES)
+                .putObject(Identifiers.getServerName(userId))
+                .put("status", 503)
+                .put("message", "the keys of " + userId + " are not available on this server");
+    }
+
+    private static Map<DeviceAddress, String> parseClaims(JsonFields body) {
+        JsonFields requested = parseUsers(body, ONE_TIME_KEYS);
+        Map<DeviceAddress, String> algorithms = new LinkedHashMap<>();
+        for (String userId : requested.object().propertyNames()) {
+            JsonFields devices = requested.getObject(userId);
+            devices.object()
+                    .propertyNames()
+                    .forEach(deviceId -> algorithms.put(
+                            new DeviceAddress(
+                                    userId, JsonFields.requireMaxBytes("a device ID", deviceId, Identifiers.MAX_BYTES)),
+                            JsonFields.requireMaxBytes(
+                                    "an algorithm", devices.getString(deviceId), Identifiers.MAX_BYTES)));
+        }
+        if (algorithms.size() > MAX_CLAIMS_PER_REQUEST) {
+            throw MatrixException.createTooLargeError(
+                    ONE_TIME_KEYS + " names " + algorithms.size() + " devices; the limit is " + MAX_CLAIMS_PER_REQUEST);
+        }
+        return algorithms;
+    }
+
+    private static JsonFields parseUsers(JsonFields body, String name) {
+        JsonFields users = body.getObject(name);
+        if (users.object().size() > MAX_USERS_PER_REQUEST) {
+            throw MatrixException.createTooLargeError(
+                    name + " names " + users.object().size() + " users; the limit is " + MAX_USERS_PER_REQUEST);
+        }
+        users.object().propertyNames().forEach(userId -> JsonFields.requireUserId("each key of " + name, userId));
+        return users;
+    }
+
+    private <K, V> CompletableFuture<Void> runInSlices(Map<K, V> entries, BiConsumer<K, V> action) {
+        return SlicedLoop.runActions(
+                context, entries.entrySet(), entry -> action.accept(entry.getKey(), entry.getValue()));
+    }
+
+    private boolean isLocal(String userId) {
+        return Identifiers.isUserOfServer(userId, context.serverName());
+    }
+
+    private static String getSectionName(KeyUsage usage) {
+        return usage.getPropertyName() + "s";
+    }
+}

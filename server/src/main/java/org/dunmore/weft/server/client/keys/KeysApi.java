@@ -1,0 +1,71 @@
+package org.dunmore.weft.server.client.keys;
+
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Devices;
+import org.dunmore.weft.server.client.account.LoginEndpoints;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.timeline.SyncExtension;
+
+/** The part of the client API that end-to-end encryption needs (docs/encryption.md). */
+public final class KeysApi {
+    /** A client sends a room key to 250 devices in one request of about 540 kB. */
+    private static final int MAX_BODY_BYTES = 1 << 20;
+
+    private final DeviceSync sync;
+    private final EncryptionPolicy policy;
+
+    /** Adds the routes. {@code userWaker} makes the waiting sync requests of a user check for updates. */
+    public KeysApi(
+            ServerContext context,
+            SessionRouter routes,
+            Devices devices,
+            LoginEndpoints logins,
+            Consumer<String> userWaker) {
+        long runId = new SecureRandom().nextLong();
+        EncryptedRooms rooms = new EncryptedRooms(context.rooms());
+        DeviceListChanges changes = new DeviceListChanges(rooms, userWaker);
+        LocalKeys localKeys = new LocalKeys(context, devices);
+        OneTimeKeys oneTimeKeys = new OneTimeKeys(context, localKeys, runId);
+        CrossSigning crossSigning = new CrossSigning(context.store(), localKeys, logins, changes);
+        KeyQueries queries = new KeyQueries(context, localKeys, oneTimeKeys, crossSigning);
+        DeviceInboxes inboxes = new DeviceInboxes(context, userWaker);
+        ToDeviceMessages messages = new ToDeviceMessages(context, routes, devices, inboxes);
+        sync = new DeviceSync(context.time(), localKeys, oneTimeKeys, inboxes, changes, runId);
+        policy = new EncryptionPolicy(context);
+
+        localKeys.addChangeListener(changes::handleKeyChange);
+        devices.setDeletionListener((userId, deviceId) -> {
+            DeviceAddress device = new DeviceAddress(userId, deviceId);
+            localKeys.deleteDeviceKeys(device);
+            oneTimeKeys.deleteKeys(device);
+            inboxes.deleteMessages(device);
+            messages.deleteTransactions(device);
+        });
+
+        routes.addWriteRoute(
+                "POST", "/keys/upload", new KeyUploadEndpoint(devices, localKeys, oneTimeKeys)::uploadKeys);
+        routes.addAsyncRoute("POST", "/keys/query", queries::queryKeys);
+        routes.addAsyncWriteRoute("POST", "/keys/claim", (request, _) -> queries.claimKeys(request));
+        routes.addRoute("GET", "/keys/changes", sync::getChanges);
+        routes.addAsyncWriteRoute("POST", "/keys/device_signing/upload", crossSigning::uploadKeys);
+        routes.addWriteRoute(
+                "POST",
+                "/keys/signatures/upload",
+                (request, session) -> crossSigning.uploadSignatures(request, session, queries::findUserKeys));
+        routes.addRoute("PUT", "/sendToDevice/{eventType}/{txnId}", messages::sendMessages);
+        new BackupEndpoints(context).addRoutes(routes);
+        routes.getRouter()
+                .raiseBodyLimit(Pattern.compile("/_matrix/client/\\w+/(keys|room_keys|sendToDevice)/"), MAX_BODY_BYTES);
+    }
+
+    public SyncExtension getSyncExtension() {
+        return sync;
+    }
+
+    public EncryptionPolicy getPolicy() {
+        return policy;
+    }
+}

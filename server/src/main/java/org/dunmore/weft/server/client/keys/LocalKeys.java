@@ -1,0 +1,162 @@
+package org.dunmore.weft.server.client.keys;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Devices;
+import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The identity, fallback and cross-signing keys of this server's users. All are in the server log. */
+final class LocalKeys {
+    static final int MAX_KEY_BYTES = 1536;
+
+    /** A client keeps only its last two fallback keys, and a server beyond a split may still hand out the older one. */
+    private static final long FALLBACK_ROTATION_MILLIS = Duration.ofDays(7).toMillis();
+
+    private static final String DEVICE_NUMBER = "number";
+    private static final String FALLBACK_TIMESTAMP = "fallback_ts";
+
+    private final ServerContext context;
+    private final Devices devices;
+    private final JsonTable deviceRows;
+    private final JsonTable crossSigningKeys;
+    private Consumer<String> changeListener = _ -> {};
+
+    LocalKeys(ServerContext context, Devices devices) {
+        this.context = context;
+        this.devices = devices;
+        deviceRows = new JsonTable(context.store(), Table.DEVICE_KEYS);
+        crossSigningKeys = new JsonTable(context.store(), Table.CROSS_SIGNING_KEYS);
+        for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DEVICES, Table.ACCOUNTS)) {
+            new JsonTable(context.store(), table)
+                    .addReturnListener(context.gateway().getReplicatedStore(), key -> changeListener.accept(key[0]));
+        }
+    }
+
+    /** Registers a callback for each user whose {@link #getUserKeys} may have changed. */
+    void addChangeListener(Consumer<String> listener) {
+        changeListener = changeListener.andThen(listener);
+    }
+
+    UserKeys getUserKeys(String userId) {
+        ObjectNode keys = JsonFields.createObject();
+        for (ObjectNode row : deviceRows.list(userId)) {
+            String deviceId = row.get(UserKeys.DEVICE_KEYS).get("device_id").stringValue();
+            if (isCurrent(new DeviceAddress(userId, deviceId), row)) {
+                row.retain(UserKeys.DEVICE_KEYS, UserKeys.FALLBACK_KEYS)
+                        .forEachEntry(
+                                (name, value) -> keys.withObjectProperty(name).set(deviceId, value));
+            }
+        }
+        for (KeyUsage usage : UserKeys.PUBLIC_USAGES) {
+            ObjectNode key = findCrossSigningKey(userId, usage);
+            if (key != null) {
+                keys.set(usage.getPropertyName(), key);
+            }
+        }
+        return new UserKeys(keys);
+    }
+
+    @Nullable
+    ObjectNode findDeviceKeys(DeviceAddress device) {
+        ObjectNode row = findRow(device);
+        return row == null ? null : row.withObjectProperty(UserKeys.DEVICE_KEYS);
+    }
+
+    /** Stores a new identity of the session's device, without a fallback key. */
+    void createDeviceKeys(Session session, ObjectNode keys) {
+        putRow(
+                DeviceAddress.fromSession(session),
+                JsonFields.createObject()
+                        .put(DEVICE_NUMBER, session.deviceNumber())
+                        .set(UserKeys.DEVICE_KEYS, keys));
+    }
+
+    /** Replaces the object of a device that keeps its identity. */
+    void updateDeviceKeys(DeviceAddress device, ObjectNode keys) {
+        putRow(device, requireNonNull(findRow(device)).set(UserKeys.DEVICE_KEYS, keys));
+    }
+
+    void deleteDeviceKeys(DeviceAddress device) {
+        if (deviceRows.contains(device.toKey())) {
+            deviceRows.delete(device.toKey());
+            changeListener.accept(device.userId());
+        }
+    }
+
+    /** Returns the fallback keys by key ID. */
+    ObjectNode getFallbackKeys(DeviceAddress device) {
+        return Objects.requireNonNullElseGet(findRow(device), JsonFields::createObject)
+                .withObjectProperty(UserKeys.FALLBACK_KEYS);
+    }
+
+    void setFallbackKeys(DeviceAddress device, ObjectNode keysById) {
+        if (!keysById.equals(getFallbackKeys(device))) {
+            putRow(
+                    device,
+                    requireNonNull(findRow(device))
+                            .put(FALLBACK_TIMESTAMP, context.time().getWallMillis())
+                            .set(UserKeys.FALLBACK_KEYS, keysById));
+        }
+    }
+
+    /** Returns the algorithms whose fallback key the device should keep. Use by other servers is unknown, so age decides. */
+    List<String> listFreshFallbackAlgorithms(DeviceAddress device) {
+        ObjectNode row = findRow(device);
+        return row == null
+                        || context.time().getWallMillis()
+                                        - row.path(FALLBACK_TIMESTAMP).longValue(0)
+                                > FALLBACK_ROTATION_MILLIS
+                ? List.of()
+                : row.path(UserKeys.FALLBACK_KEYS).propertyNames().stream()
+                        .map(UserKeys::getAlgorithm)
+                        .toList();
+    }
+
+    @Nullable
+    ObjectNode findCrossSigningKey(String userId, KeyUsage usage) {
+        return crossSigningKeys.find(userId, usage.getJsonValue());
+    }
+
+    /** Returns the property {@code keys} of a cross-signing key, or an empty object. */
+    ObjectNode getPublicKeys(String userId, KeyUsage usage) {
+        return Objects.requireNonNullElseGet(findCrossSigningKey(userId, usage), JsonFields::createObject)
+                .withObjectProperty("keys");
+    }
+
+    /** Deletes the stored key if {@code key} is null. */
+    void setCrossSigningKey(String userId, KeyUsage usage, @Nullable ObjectNode key) {
+        if (key == null) {
+            crossSigningKeys.delete(userId, usage.getJsonValue());
+        } else {
+            crossSigningKeys.put(key, userId, usage.getJsonValue());
+        }
+        changeListener.accept(userId);
+    }
+
+    private @Nullable ObjectNode findRow(DeviceAddress device) {
+        ObjectNode row = deviceRows.find(device.toKey());
+        return row != null && isCurrent(device, row) ? row : null;
+    }
+
+    /** A row can outlast its device in a merge of the server log, and a later login can reuse the device ID. */
+    private boolean isCurrent(DeviceAddress device, ObjectNode row) {
+        return Objects.equals(
+                devices.findDeviceNumber(device.userId(), device.deviceId()),
+                row.get(DEVICE_NUMBER).longValue());
+    }
+
+    private void putRow(DeviceAddress device, ObjectNode row) {
+        deviceRows.put(row, device.toKey());
+        changeListener.accept(device.userId());
+    }
+}

@@ -1,0 +1,48 @@
+package org.dunmore.weft.server.client.keys;
+
+import java.util.List;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The public keys of one user, as the user's devices signed them.
+ *
+ * @param object has {@code master_key} and {@code self_signing_key} if they exist, and by device ID the objects {@code
+ *     device_keys} and {@code fallback_keys}
+ */
+record UserKeys(ObjectNode object) {
+    static final String DEVICE_KEYS = "device_keys";
+    static final String FALLBACK_KEYS = "fallback_keys";
+    static final List<KeyUsage> PUBLIC_USAGES = List.of(KeyUsage.MASTER, KeyUsage.SELF_SIGNING);
+
+    JsonNode getDeviceKeys() {
+        return object.path(DEVICE_KEYS);
+    }
+
+    @Nullable
+    ObjectNode findCrossSigningKey(KeyUsage usage) {
+        return object.get(usage.getPropertyName()) instanceof ObjectNode key ? key : null;
+    }
+
+    /** Returns an object whose only property is the device's fallback key for {@code algorithm}. */
+    @Nullable
+    ObjectNode findFallbackKey(String deviceId, String algorithm) {
+        return selectKey(object.path(FALLBACK_KEYS).path(deviceId), algorithm);
+    }
+
+    /** Returns an object with the first property of {@code keysById} that is a key for {@code algorithm}. */
+    static @Nullable ObjectNode selectKey(JsonNode keysById, String algorithm) {
+        return keysById.propertyNames().stream()
+                .filter(keyId -> getAlgorithm(keyId).equals(algorithm))
+                .findFirst()
+                .map(keyId -> JsonFields.createObject().set(keyId, keysById.get(keyId)))
+                .orElse(null);
+    }
+
+    /** Returns the text before the colon of {@code keyId}, or an empty string. */
+    static String getAlgorithm(String keyId) {
+        return keyId.substring(0, Math.max(0, keyId.indexOf(':')));
+    }
+}
