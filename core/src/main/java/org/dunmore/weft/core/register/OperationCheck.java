@@ -265,8 +265,11 @@ final class OperationCheck {
             return true;
         }
         IntPredicate isBan = write -> operations.hasKind(write, OperationKind.BAN);
-        int base = findAdmittingBase(readings, user, RegisterField.BAN, isBan.negate());
-        return !isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan);
+        IntPredicate admitsUser = base -> !isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan);
+        // A newer permissive base has fewer rivals. So if the first valid write admits, no undecided join needs a check.
+        // Deeper in a recursion, that search has already failed and would make the cost quadratic.
+return (recursionDepth <= 1 && admitsUser.test(findAdmittingBase(readings, user, RegisterField.BAN, _ -> false)))
+                || admitsUser.test(findAdmittingBase(readings, user, RegisterField.BAN, isBan.negate()));
     }
 
     private boolean isInvited(Readings readings, int user) {

@@ -74,11 +74,27 @@ public final class RegisterLevels implements Levels {
     public void visitEntries(EntryVisitor visitor) {
         winners.visitDifferences(new PersistentIntArray(), (subject, _, winner) -> {
             graph.steps.addSteps(16);
-            Long level = operations.hasLevel(winner) ? operations.getValue(winner) : null;
-            visitor.visitEntry(
-                    new LevelDelta.Entry(graph.subjects.getSection(subject), graph.subjects.getName(subject), level),
-                    operations.getEvent(winner));
+            visitor.visitEntry(createEntry(subject, winner), operations.getEvent(winner));
         });
+    }
+
+    /** Visits each entry that {@code event} changed to another level than it has here, with the event's level and the winner here, or -1. */
+    public void visitReplacedEntries(int event, EntryVisitor visitor) {
+        for (int write = operations.getFirstOperation(event) + 1; write < operations.getFirstOperation(event + 1); write++) {
+            int subject = operations.getSubject(write);
+            int winner = getWinner(subject);
+            if (!Objects.equals(findLevel(write), findLevel(winner))) {
+                visitor.visitEntry(createEntry(subject, write), winner == NONE ? NONE : operations.getEvent(winner));
+            }
+        }
+    }
+
+    private LevelDelta.Entry createEntry(int subject, int write) {
+        return new LevelDelta.Entry(graph.subjects.getSection(subject), graph.subjects.getName(subject), findLevel(write));
+    }
+
+    private @Nullable Long findLevel(int write) {
+        return operations.hasLevel(write) ? operations.getValue(write) : null;
     }
 
     /** Returns these levels as one table, in time proportional to their number unless it is cached. */
@@ -175,7 +191,7 @@ public final class RegisterLevels implements Levels {
         graph.steps.addSteps(16 * (entries.size() + 1));
         entries.removeIf(entry -> {
             int winner = getWinner(graph.subjects.findSubject(entry.section(), entry.name()));
-            return Objects.equals(entry.level(), operations.hasLevel(winner) ? operations.getValue(winner) : null);
+            return Objects.equals(entry.level(), findLevel(winner));
         });
         return entries;
     }

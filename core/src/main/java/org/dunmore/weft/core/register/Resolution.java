@@ -142,7 +142,8 @@ public final class Resolution {
     }
 
     /** Returns the resolution after {@code event}, whose frontier is this one's. It needs no check. */
-    Resolution appendEvent(int event) {
+    public Resolution appendEvent(int event) {
+        graph.steps.addSteps(16);
         PersistentBitSet.Editor newEvents = events.edit();
         newEvents.add(event);
         ResolutionEditor editor = new ResolutionEditor(this, newEvents.build());

@@ -207,15 +207,19 @@ public final class ResolutionUpdate {
         OperationCheck check = decisions.equals(latestDecisions)
                 ? latestCheck
                 : new OperationCheck(graph, decisions, new Lineages(graph, decisions), _ -> {});
-        int source = rank.isConfirmation()
+        // An operation that is canceled with this level is canceled with any lower one.
+        OperationStatus status = check.checkOperation(operation, rank.level());
+        int source = rank.isConfirmation() || status == OperationStatus.CANCELED
                 ? rank.source()
                 : check.createReadings(operation).findLevelSource(operations.getSender(operation), rank);
-        Rank nextRank = source == rank.source() ? rank : Rank.createRank(graph, operation, source, false);
-        // A promotion that its sender's lower level forbids must not stay undecided, or its target would act on it.
-        OperationStatus status = check.checkOperation(operation, nextRank.level());
-        if (status != OperationStatus.CANCELED && source != rank.source()) {
-            queueNextItem(nextRank, rank);
-            return;
+        if (source != rank.source()) {
+            // A promotion that its sender's lower level forbids must not stay undecided, or its target would act on it.
+            Rank nextRank = Rank.createRank(graph, operation, source, false);
+            status = check.checkOperation(operation, nextRank.level());
+            if (status != OperationStatus.CANCELED) {
+                queueNextItem(nextRank, rank);
+                return;
+            }
         }
         if (status == OperationStatus.VALID) {
             status = check.checkInheritedLevels(operation, rank.level());

@@ -36,6 +36,7 @@ final class RegisterStates implements FrontierStates {
     private static final int MAX_PENDING_UPDATES = 2;
     private static final int MAX_EXAMINED_ELEMENTS = 8;
     private static final int MAX_EXAMINED_ANCESTORS = 32;
+    private static final int MAX_APPENDED_EVENTS = 256;
 
     /** A state replaces an anchor from which it differs in at most this many events. */
     private static final int ANCHOR_RADIUS = 64;
@@ -212,6 +213,7 @@ final class RegisterStates implements FrontierStates {
     private @Nullable Snapshot resolveFrontier(int frontier, long workBudget) {
         long startWorkCount = graph.getWorkCount();
         Snapshot snapshot = findSnapshot(frontier);
+        snapshot = snapshot == null ? extendAncestorSnapshot(frontier) : snapshot;
         while (snapshot == null || snapshot.frontier != frontier) {
             PendingUpdate pending = selectUpdate(frontier);
             while (pending.update.runStep()) {
@@ -225,6 +227,26 @@ final class RegisterStates implements FrontierStates {
             snapshot = createSnapshot(pending.frontier, countEvents(resolution), resolution, pending.base);
             addSnapshot(snapshot);
         }
+        return snapshot;
+    }
+
+    /** Returns null unless a short run of events without a merge leads from a cached state to {@code frontier}. Those need no check. */
+    private @Nullable Snapshot extendAncestorSnapshot(int frontier) {
+        IntArrayList run = new IntArrayList();
+        Snapshot base = null;
+        for (int start = frontier; base == null; base = findSnapshot(start)) {
+            if (!FrontierTable.isSingleton(start) || run.size() == MAX_APPENDED_EVENTS) {
+                return null;
+            }
+            run.add(FrontierTable.getSingletonElement(start));
+            start = events.getFrontierBefore(run.topInt());
+        }
+        Resolution resolution = base.resolution;
+        for (int index = run.size() - 1; index >= 0; index--) {
+            resolution = resolution.appendEvent(run.getInt(index));
+        }
+        Snapshot snapshot = createSnapshot(frontier, base.eventCount + run.size(), resolution, base);
+        addSnapshot(snapshot);
         return snapshot;
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.AuthRules;
+import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
@@ -99,6 +100,13 @@ public final class RoomState {
                             entry.section(), entry.name(), entry.level(), requireNonNull(findEvent(winner)))));
         }
         return entries;
+    }
+
+    /** Visits each entry that {@code event} changed to another level than it has here, and its winner. Resolves no other state. */
+    public void visitReplacedEntries(StateEvent event, BiConsumer<LevelDelta.Entry, @Nullable StateEvent> visitor) {
+        if (resolution != null) {
+            resolution.getLevels().visitReplacedEntries(event.index, (entry, winner) -> visitor.accept(entry, findEvent(winner)));
+        }
     }
 
     /** Returns whether {@link #listLevelEntries} is the same for {@code other}, a state of the same graph. */

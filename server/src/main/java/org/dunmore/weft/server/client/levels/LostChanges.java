@@ -116,25 +116,13 @@ public final class LostChanges {
     }
 
     private @Nullable String describeLostEntries(StateEvent event) {
-        if (state.hasSameLevels(room.getState(event.getFrontierAfter()))) {
-            return null;
-        }
-        Map<LevelDocument.Entry, LevelEntry> winners = new HashMap<>();
-        state.listLevelEntries()
-                .forEach(entry -> winners.put(new LevelDocument.Entry(entry.section(), entry.name()), entry));
-        LevelDocument after = LevelDocument.readLevels(room, event.getFrontierAfter());
         List<String> descriptions = new ArrayList<>();
-        for (LevelDocument.Entry entry :
-                LevelDocument.readLevels(room, event.getFrontierBefore()).listDifferences(after)) {
-            LevelEntry winner = winners.get(entry);
-            Long level = after.findLevel(entry);
-            if (winner == null
-                    ? level != null
-                    : (!Objects.equals(level, winner.level())
-                            && (state.isCanceled(event) || !isReplacedBy(event, winner.winner())))) {
-                descriptions.add(entry.name() + " to " + (level == null ? "the default" : level));
+        boolean isCanceled = state.isCanceled(event);
+        state.visitReplacedEntries(event, (entry, winner) -> {
+            if (isCanceled || !isReplacedBy(event, winner)) {
+                descriptions.add(entry.name() + " to " + Objects.toString(entry.level(), "the default"));
             }
-        }
+        });
         return descriptions.isEmpty()
                 ? null
                 : descriptions.stream()
