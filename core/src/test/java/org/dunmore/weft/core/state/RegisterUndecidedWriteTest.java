@@ -20,6 +20,7 @@ import static org.dunmore.weft.core.state.RegisterChange.setTopic;
 
 import org.dunmore.weft.core.auth.Membership;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges in which an operation is decided before a write that it depends on, or depends on an overridden one. */
 class RegisterUndecidedWriteTest extends RegisterRoomFixture {
@@ -92,6 +93,15 @@ class RegisterUndecidedWriteTest extends RegisterRoomFixture {
         room.appendAfterAll(setTopic(MEMBER));
 
         assertCanceled(entry, room.appendChain(raised, kickUser(DEPUTY, MEMBER)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a raised default level confirms no join", withExceptions = AssertionError.class)
+    void closingKeepsTheJoinOfAUserWhomTheDefaultRaisedAboveItsSender() {
+        forkBase(joinRoom("@newcomer:n"), setLevel(CREATOR, USERS_DEFAULT, 75), banUser("@newcomer:n", SECOND_MODERATOR));
+        forkBase(setJoinRule(MODERATOR, "invite"));
+
+        assertCanceled();
     }
 
     @Test
