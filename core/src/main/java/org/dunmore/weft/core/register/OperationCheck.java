@@ -31,6 +31,9 @@ final class OperationCheck {
     /** Whether each undecided operation that was checked stands. */
     private final Map<Integer, Boolean> standingResults = new HashMap<>();
 
+    /** From a skipped write of a {@code ban} register to the base. After a canceled unban, each join would walk over all earlier ones. */
+    private final Map<Integer, Integer> banBases = new HashMap<>();
+
     private int recursionDepth;
 
     /** An operation whose check exceeded {@link #MAX_RECURSION_DEPTH}, or NONE. While there is one, results are void. */
@@ -265,11 +268,8 @@ final class OperationCheck {
             return true;
         }
         IntPredicate isBan = write -> operations.hasKind(write, OperationKind.BAN);
-        IntPredicate admitsUser = base -> !isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan);
-        // A newer permissive base has fewer rivals. So if the first valid write admits, no undecided join needs a check.
-        // Deeper in a recursion, that search has already failed and would make the cost quadratic.
-return (recursionDepth <= 1 && admitsUser.test(findAdmittingBase(readings, user, RegisterField.BAN, _ -> false)))
-                || admitsUser.test(findAdmittingBase(readings, user, RegisterField.BAN, isBan.negate()));
+        int base = findAdmittingBase(readings, user, RegisterField.BAN, isBan.negate());
+        return !isBan.test(base) && !readings.hasRival(user, ListKind.REMOVALS, base, isBan);
     }
 
     private boolean isInvited(Readings readings, int user) {
@@ -300,11 +300,18 @@ return (recursionDepth <= 1 && admitsUser.test(findAdmittingBase(readings, user,
 
     private int findAdmittingBase(Readings readings, int subject, RegisterField field, IntPredicate isPermissive) {
         int write = lineages.skipCanceledWrites(readings.getCitedWrite(subject, field), field, false);
+        IntArrayList path = new IntArrayList(0);
         while (write != NONE
                 && decisions.getStatus(write) != OperationStatus.VALID
                 && !(isPermissive.test(write) && isStanding(write))) {
             graph.steps.addSteps(4);
-            write = lineages.skipCanceledWrites(lineages.getPreviousWrite(write, field), field, false);
+            path.add(write);
+            write = field == RegisterField.BAN && banBases.containsKey(write)
+                    ? banBases.get(write)
+                    : lineages.skipCanceledWrites(lineages.getPreviousWrite(write, field), field, false);
+        }
+        while (field == RegisterField.BAN && deferredOperation == NONE && !path.isEmpty()) {
+            banBases.put(path.popInt(), write);
         }
         return write;
     }
