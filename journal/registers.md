@@ -39,13 +39,23 @@ Wrong guesses, in the order in which they showed:
   Long resolutions also delay local state events, as those of the replays do. These changes were measured only together.
 - A run that timed out looked like that overload again. Its servers had converged in 4.4 s: the scenario runner had failed on a room of server notices in `/sync`.
 
-Real servers, single runs without the checker, on 32 cores with a load average of 37 to 49:
+Real servers without the checker, on 32 shared cores with a load average of 17 to 60. The runs did not alternate, and the load moves them more than the changes below:
 
-| Scenario | Result | Target |
-|---|---|---|
-| `moderated-gap` | **6.1 s**, with 6.6 s of a server's CPU until its client had caught up | 5 s |
-| `moderated-stages`, first stage, servers only | **4.4 s** | 2 s |
-| `floods-and-restarts`, confirm p99 | 21 ms after the restarts; **83 ms** over the whole run | 50 ms |
+| Scenario | Before those changes | After | Target |
+|---|---|---|---|
+| `moderated-gap`, with a profiler | 8.3, 7.3 s | **6.8 s**; 6.0 s with only the first two | 5 s |
+| Its clients | 17.6, 16.0 s | 12.5 s; 11.4 s | |
+| `moderated-stages`, first stage | 3.8 s, with a profiler | **4.6, 2.3 s** | 2 s |
+| Second stage | 3.8 s | **2.7, 2.6 s** | 2 s |
+| `floods-and-restarts`, confirm p99 | 83, 45 ms | Not run | 50 ms |
+
+| Change | Samples of the slower server of `moderated-gap`, of 1,919 before and 1,331 after |
+|---|---|
+| The notice of a lost level reads the event's operations, not the states around it | From 233 to under 54 |
+| An old state that follows a cached one without a merge is derived without checks | Rendering power levels: from 266 to 84 |
+| A check remembers the base of a `ban` register. Testing the first valid write first had gained nothing | Checks: from 214 to 130 |
+
+What remains is spread out: the resolution after each pack (211), authorization (216), rendering for clients (287) and the sealer (132). The runs preceded claims.
 
 Open: only imports resolve in slices. A client's read of an old state, and a single step over a long chain of invites or thousands of forks, run to their end.
 After a restart there are no checkpoints until old states are read again.
@@ -67,20 +77,20 @@ After a restart there are no checkpoints until old states are read again.
 
 | Property | Honest: ranked | Honest: registers | Forks: ranked | Forks: registers |
 |---|---|---|---|---|
-| Lost demotion or raised threshold | 8,334 | 161 | 10,455 | 175 |
+| Lost demotion or raised threshold | 8,334 | 160 | 10,455 | 175 |
 | Lost promotion | 7,091 | 87 | 9,381 | 71 |
 | Lost ban or kick | 429 | 371 | 494 | 381 |
 | Lost seal | 525 | 129 | 536 | 152 |
-| A revoked change stays | 763 | 0 | 810 | 51 |
-| A change lacks valid grants | 4,702 | 147 | 7,801 | 211 |
-| A join lacks valid grants | 609 | 450 | 938 | 611 |
-| A cancellation lacks a valid cause | 7,340 | 132 | 9,159 | 587 |
-| A forbidden fork acts | | | 2,660 | 2,584 |
-| A forbidden join acts | | | 426 | 175 |
+| A revoked change stays | 763 | 1 | 810 | 51 |
+| A change lacks valid grants | 4,702 | 113 | 7,801 | 176 |
+| A join lacks valid grants | 609 | 451 | 938 | 615 |
+| A cancellation lacks a valid cause | 7,340 | 132 | 9,159 | 574 |
+| A forbidden fork acts | | | 2,660 | 2,587 |
+| A forbidden join acts | | | 426 | 172 |
 | Forks act after a creator's ban | | | 4 | 0 |
 | Forks act after the lowest user's ban | | | 125 | **286** |
 | Forks demote an equal or higher user | | | 296 | 32 |
-| Forks remove such a user | | | 378 | 152 |
+| Forks remove such a user | | | 378 | 142 |
 
 In the first 1,000 honest histories registers lose more bans and kicks, 13 against 11. That sample cannot resolve the difference, so `RegisterPropertyTest` compares every row on 10,000.
 The incremental resolution equals `ReferenceRegisters` in any order of arrival. The checker, which was written from the page alone, agreed on 3,000 of 3,000 graphs at its first run.
@@ -93,7 +103,7 @@ The shortest examples show these causes. Not every violation was read.
 | A change lacks grants | It uses an overridden promotion, as intended |
 | A join lacks grants, or a forbidden one acts | The joiner has at least the level of the user who closed the room or canceled the invite |
 | A cancellation lacks a cause | Its cause is an overridden promotion, which the property does not count as valid; or the write that it cites was canceled although a concurrent one grants the same |
-| A revoked change stays | With forks: a self-demoted user's join or promotion. The join loses `presence` to the removal, so it has no effect |
+| A revoked change stays | A join beside a kick that a third side restores after its target was promoted. With forks also a self-demoted user's join or promotion. Such a join loses `presence` to the removal, so it has no effect |
 | A forbidden fork acts | Its sender had left, or demoted themself |
 | Forks act after a ban | In every case the banned user had demoted themself. The ranked replay has fewer of these, and in exchange lets forks demote nine times as many equals |
 
@@ -118,7 +128,9 @@ Skipping every undecided write that does not stand was simpler to state. But eac
 `RegisterBenchmark 20000 GAP` counted 605 ms, against 275 without those notices and 213 under the first rules. Now they are sent only if a default reaches the level of the write.
 Canceling every removal whose target has a valid concurrent operation was not built: any fork could then cancel a removal, and no message could be accepted without a resolution.
 
-Open: a user who is promoted concurrently with their join, or by the default, can keep a change although a lower user's closing cancels that join. The promotion confirms no join, for the reason above.
+A user who was promoted concurrently with their join, or by the default, kept a change although a lower user's closing canceled that join. Canceling the change would let a lower user undo it.
+So the change *claims* the join. A demoted user's claim falls to their new level, unlike a confirmation by a concurrent promotion. `ReferenceRegisters` asserts that no operation holds without its join.
+Claims cost 5% more counted work in `LIVE`, and none in `GAP`.
 
 ## What no rule can fix
 

@@ -9,7 +9,7 @@ import { compareOrder, OperationTable } from "./register-operations.js";
 /** @typedef {import("./register-operations.js").Register} Register */
 /** @typedef {import("./register-check.js").Status} Status */
 /** @typedef {import("./state.js").State} State */
-/** @typedef {{operation: Operation, level: number, phase: number, isConfirmation: boolean}} QueueItem */
+/** @typedef {{operation: Operation, level: number, phase: number, isConfirmation: boolean, claimant?: Operation}} QueueItem */
 /** @typedef {{status: Status, item: QueueItem}} Decision */
 /**
  * @typedef {object} Resolution
@@ -37,7 +37,8 @@ function compareItems(first, second) {
   return (
     first.phase - second.phase ||
     compareOrder(first.operation, second.operation) ||
-    Number(second.isConfirmation) - Number(first.isConfirmation)
+    Number(second.isConfirmation) - Number(first.isConfirmation) ||
+    (first.claimant?.index ?? 0) - (second.claimant?.index ?? 0)
   );
 }
 
@@ -119,7 +120,8 @@ export class RegisterResolver {
     let decisions = new Map();
     let changed = listOperations(fixedOrdinals);
     for (let replayedCount = 0; ;) {
-      for (const { event } of changed) fixedOrdinals = intersectBits(fixedOrdinals, event.ancestors);
+      for (const { event } of [...changed, ...this.#listClaimedJoins(decisions, base)])
+        fixedOrdinals = intersectBits(fixedOrdinals, event.ancestors);
       const operations = listOperations(fixedOrdinals);
       if (operations.length === replayedCount) break;
       replayedCount = operations.length;
@@ -172,6 +174,28 @@ export class RegisterResolver {
     });
   }
 
+  /** The joins that a claim of a replayed operation decided in `base`. @param {Map<Operation, Decision>} decisions @param {Resolution} base */
+  #listClaimedJoins(decisions, base) {
+    return [...decisions.keys()].flatMap((operation) =>
+      operation.senderJoin && this.#findDecision(base, operation.senderJoin)?.item.claimant === operation
+        ? operation.senderJoin
+        : [],
+    );
+  }
+
+  /** @param {Operation} claimant @returns {QueueItem[]} */
+  #listClaims(claimant) {
+    const { senderJoin: join, event, stateBefore, initialLevel: level, isLate } = claimant;
+    if (!join || level === Infinity) return [];
+    const hasNewLevel = [
+      this.table.getRegister("users", event.sender),
+      this.table.getRegister("", "users_default"),
+    ].some(
+      (register) => this.table.findWinner(stateBefore, register) !== this.table.findWinner(join.stateBefore, register),
+    );
+    return hasNewLevel ? [{ operation: join, level, phase: isLate ? 4 : 1, isConfirmation: false, claimant }] : [];
+  }
+
   /** @param {Operation[]} operations @param {Resolution} base Has the decisions of all other operations. */
   #runQueue(operations, base) {
     const replayed = new Set(operations);
@@ -184,7 +208,7 @@ export class RegisterResolver {
       });
     }
     const queue = operations
-      .map((operation) => createItem(operation, operation.initialLevel))
+      .flatMap((operation) => [createItem(operation, operation.initialLevel), ...this.#listClaims(operation)])
       .sort(compareItems)
       .reverse();
     while (queue.length > 0) {
@@ -194,12 +218,18 @@ export class RegisterResolver {
         const decision = this.#findDecision(base, operation);
         return decision && compareItems(decision.item, item) <= 0 ? decision.status : "undecided";
       });
-      const { operation, level, isConfirmation } = item;
+      const { operation, level, isConfirmation, claimant } = item;
       if (snapshot.getStatus(operation) !== "undecided") continue;
-      const minLevel = isConfirmation ? level : Math.min(level, createReader(snapshot, operation).getSenderLevel(true));
-      let status = checkOperation(snapshot, operation, minLevel);
+      const minLevel = isConfirmation
+        ? level
+        : Math.min(level, createReader(snapshot, claimant ?? operation).getSenderLevel(true));
+      let status = checkOperation(snapshot, claimant ?? operation, minLevel);
       if (status !== "canceled" && minLevel < level) {
-        insertItem(queue, createItem(operation, minLevel));
+        insertItem(queue, claimant ? { ...item, level: minLevel } : createItem(operation, minLevel));
+        continue;
+      }
+      if (claimant) {
+        if (status !== "canceled") decisions.set(operation, { status: "valid", item });
         continue;
       }
       if (status === "valid" && !outranksInheritedLevel(snapshot, operation, level)) status = "canceled";

@@ -61,7 +61,7 @@ public final class FrontierQueries {
         return NONE;
     }
 
-    /** Without one, no operation in the past of {@code join} gets a new rival, so the join is valid in every resolution. */
+    /** A claim counts too. Without one, no operation in the past of {@code join} gets a new rival, so the join is valid in every resolution. */
     private boolean hasConcurrentRevocation(int join) {
         for (int list = lists.getFirstList(Subjects.ROOM, ListKind.REMOVALS);
                 list != NONE;

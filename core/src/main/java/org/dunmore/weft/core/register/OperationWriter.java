@@ -137,13 +137,17 @@ final class OperationWriter {
         if (confirmedJoin != NONE) {
             operations.addConfirmer(confirmedJoin, operation);
         }
+        int claimedJoin = operations.findClaimedJoin(operation);
+        if (claimedJoin != NONE) {
+            operations.addClaim(claimedJoin, operation);
+        }
         int chain = graph.ancestry.getChain(event);
         graph.lists.addWrite(operation, chain);
         if (draft.kind() == OperationKind.LEAVE) {
             return;
         }
         graph.lists.addOperation(Subjects.ROOM, ListKind.READERS, chain, operation);
-        if (draft.kind().canRevoke()) {
+        if (draft.kind().canRevoke() || claimedJoin != NONE) {
             graph.lists.addOperation(Subjects.ROOM, ListKind.REMOVALS, chain, operation);
         }
         graph.lists.addOperation(sender, ListKind.READERS, chain, operation);

@@ -2,6 +2,7 @@ package org.dunmore.weft.core.register;
 
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.PowerLevels;
 
 /** What the state before its event fixed for each operation of a room. Operations are numbered in the order of their events. */
 final class Operations {
@@ -32,7 +33,8 @@ final class Operations {
     private static final int CITATIONS_END = 4;
     private static final int VALUE = 5;
     private static final int INITIAL_LEVEL = 7;
-    private static final int RECORD_LENGTH = 9;
+    private static final int NEXT_CLAIM = 9;
+    private static final int RECORD_LENGTH = 10;
 
     private final IndexArray scannedFields;
     private final IndexArray records;
@@ -75,6 +77,7 @@ final class Operations {
         records.setInt(offset + SENDER, draft.sender);
         records.setInt(offset + ARGUMENT, draft.argument);
         records.setInt(offset + NEXT_CONFIRMER, NONE);
+        records.setInt(offset + NEXT_CLAIM, NONE);
         records.setInt(offset + CITATIONS_END, citations.getSize() / 2);
         records.setLong(offset + VALUE, draft.value);
         records.setLong(offset + INITIAL_LEVEL, initialLevel);
@@ -198,6 +201,44 @@ final class Operations {
     void addConfirmer(int join, int confirmer) {
         records.setInt(confirmer * RECORD_LENGTH + NEXT_CONFIRMER, getNextConfirmer(join));
         records.setInt(join * RECORD_LENGTH + NEXT_CONFIRMER, confirmer);
+    }
+
+    /** Returns the cited write that gives the sender's level, or NONE. */
+    int getLevelWrite(int operation) {
+        int entry = getCitedWrite(operation, RegisterField.VALUE.getRegister(getSender(operation)));
+        return hasLevel(entry)
+                ? entry
+                : getCitedWrite(operation, RegisterField.VALUE.getRegister(Subjects.USERS_DEFAULT));
+    }
+
+    /** Returns the sender's join if {@code operation} has a claim on it, or else NONE. */
+    int findClaimedJoin(int operation) {
+        if (!getKind(operation).needsJoinedSender() || getInitialLevel(operation) == PowerLevels.INFINITE) {
+            return NONE;
+        }
+        int join = getCitedWrite(operation, RegisterField.PRESENCE.getRegister(getSender(operation)));
+        return join == NONE
+                        || (citesSameEntry(join, operation, getSender(join))
+                                && citesSameEntry(join, operation, Subjects.USERS_DEFAULT))
+                ? NONE
+                : join;
+    }
+
+    private boolean citesSameEntry(int left, int right, int subject) {
+        int register = RegisterField.VALUE.getRegister(subject);
+        return getCitedWrite(left, register) == getCitedWrite(right, register);
+    }
+
+    /** Iterates, from a join, over the operations with a claim on it. The first has the highest initial level. */
+    int getNextClaim(int joinOrClaim) {
+        return getField(joinOrClaim, NEXT_CLAIM);
+    }
+
+    void addClaim(int join, int claim) {
+        int first = getNextClaim(join);
+        int previous = first != NONE && getInitialLevel(first) > getInitialLevel(claim) ? first : join;
+        records.setInt(claim * RECORD_LENGTH + NEXT_CLAIM, getNextClaim(previous));
+        records.setInt(previous * RECORD_LENGTH + NEXT_CLAIM, claim);
     }
 
     private int getCitationsStart(int operation) {

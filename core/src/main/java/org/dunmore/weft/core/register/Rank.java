@@ -21,7 +21,8 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
 
     private static final OperationStatus[] STATUSES = OperationStatus.values();
     private static final int CONFIRMATION_FLAG = 4;
-    private static final int SOURCE_SHIFT = 3;
+    private static final int LATE_CLAIM_FLAG = 8;
+    private static final int SOURCE_SHIFT = 4;
 
     private static final int PROMOTION_PHASE = 0;
     private static final int JOIN_PHASE = 1;
@@ -35,6 +36,16 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         return new Rank(level, phase, graph.getDepth(operation), operation, source, isConfirmation);
     }
 
+    /** Returns the rank at which the operation {@code claim} can confirm {@code join}. */
+    static Rank createClaimRank(RegisterGraph graph, int join, int claim, int source) {
+        Rank rank = createRank(graph, join, source, true);
+        return graph.operations.hasFlag(claim, Operations.LATE_FLAG) ? rank.moveToLatePhase() : rank;
+    }
+
+    private Rank moveToLatePhase() {
+        return new Rank(level, LATE_PHASE, depth, operation, source, isConfirmation);
+    }
+
     static OperationStatus getStatus(int decision) {
         return STATUSES[(decision - VALID_DECISION) & (CONFIRMATION_FLAG - 1)];
     }
@@ -44,6 +55,7 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         return VALID_DECISION
                 + ((source - INITIAL_SOURCE) << SOURCE_SHIFT
                         | (isConfirmation ? CONFIRMATION_FLAG : 0)
+                        | (isConfirmation && phase == LATE_PHASE ? LATE_CLAIM_FLAG : 0)
                         | status.ordinal());
     }
 
@@ -63,9 +75,11 @@ record Rank(long level, int phase, int depth, int operation, int source, boolean
         int bits = decision - VALID_DECISION;
         int otherSource = getSource(decision);
         long otherLevel = getLevel(graph.operations, otherOperation, otherSource);
-        return level != otherLevel
-                ? Long.compare(otherLevel, level)
-                : compareWith(graph, createRank(graph, otherOperation, otherSource, (bits & CONFIRMATION_FLAG) != 0));
+        if (level != otherLevel) {
+            return Long.compare(otherLevel, level);
+        }
+        Rank other = createRank(graph, otherOperation, otherSource, (bits & CONFIRMATION_FLAG) != 0);
+        return compareWith(graph, (bits & LATE_CLAIM_FLAG) != 0 ? other.moveToLatePhase() : other);
     }
 
     /** Returns whether only joins are decided between this rank and {@code other}. Those change the result of no check. */

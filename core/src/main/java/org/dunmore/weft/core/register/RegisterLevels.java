@@ -80,7 +80,9 @@ public final class RegisterLevels implements Levels {
 
     /** Visits each entry that {@code event} changed to another level than it has here, with the event's level and the winner here, or -1. */
     public void visitReplacedEntries(int event, EntryVisitor visitor) {
-        for (int write = operations.getFirstOperation(event) + 1; write < operations.getFirstOperation(event + 1); write++) {
+        for (int write = operations.getFirstOperation(event) + 1;
+                write < operations.getFirstOperation(event + 1);
+                write++) {
             int subject = operations.getSubject(write);
             int winner = getWinner(subject);
             if (!Objects.equals(findLevel(write), findLevel(winner))) {
@@ -90,7 +92,8 @@ public final class RegisterLevels implements Levels {
     }
 
     private LevelDelta.Entry createEntry(int subject, int write) {
-        return new LevelDelta.Entry(graph.subjects.getSection(subject), graph.subjects.getName(subject), findLevel(write));
+        return new LevelDelta.Entry(
+                graph.subjects.getSection(subject), graph.subjects.getName(subject), findLevel(write));
     }
 
     private @Nullable Long findLevel(int write) {

@@ -160,8 +160,15 @@ public final class Resolution {
             if (join != NONE) {
                 Rank confirmation = Rank.createRank(graph, join, operation, true);
                 if (confirmation.compareWithDecision(graph, operation, Rank.VALID_DECISION) > 0
-                        && confirmation.compareWithDecision(graph, join, decisions.get(join)) < 0) {
+                        && confirmation.compareWithDecision(graph, join, editor.getDecision(join)) < 0) {
                     editor.setDecision(join, confirmation.encodeDecision(OperationStatus.VALID));
+                }
+            }
+            int claimedJoin = operations.findClaimedJoin(operation);
+            if (claimedJoin != NONE) {
+                Rank claim = Rank.createClaimRank(graph, claimedJoin, operation, operations.getLevelWrite(operation));
+                if (claim.compareWithDecision(graph, claimedJoin, editor.getDecision(claimedJoin)) < 0) {
+                    editor.setDecision(claimedJoin, claim.encodeDecision(OperationStatus.VALID));
                 }
             }
         }

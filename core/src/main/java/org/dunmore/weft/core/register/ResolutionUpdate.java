@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
@@ -41,6 +42,7 @@ public final class ResolutionUpdate {
 
     private final PriorityQueue<Item> queue;
     private final IntSet queuedOperations = new IntOpenHashSet();
+    private final Map<Integer, JoinClaims> claimsByJoin = new HashMap<>();
 
     /** By register. */
     private final Int2ObjectLinkedOpenHashMap<IntList> changedWrites = new Int2ObjectLinkedOpenHashMap<>();
@@ -136,6 +138,7 @@ public final class ResolutionUpdate {
         for (int operation = operations.getFirstOperation(event);
                 operation < operations.getFirstOperation(event + 1);
                 operation++) {
+            reconsiderClaimedJoin(operation);
             if (operations.getKind(operation) == OperationKind.LEAVE) {
                 reportValidityChange(operation, Effect.ANY);
             } else if (events.contains(event)) {
@@ -160,6 +163,18 @@ public final class ResolutionUpdate {
         }
     }
 
+    private void reconsiderClaimedJoin(int operation) {
+        int join = operations.findClaimedJoin(operation);
+        if (join != NONE
+                && !queuedOperations.contains(join)
+                && editor.includesOperation(join)
+                && latestDecisions.getStatus(join) == OperationStatus.UNDECIDED
+                && operations.getInitialLevel(operation)
+                        >= Rank.getLevel(operations, join, Rank.getSource(editor.getDecision(join)))) {
+            reconsiderOperation(join);
+        }
+    }
+
     /** Queues the earliest of {@code ownRank} and the possible confirmations after {@code lastRank}. */
     private void queueNextItem(Rank ownRank, @Nullable Rank lastRank) {
         graph.steps.addSteps(8);
@@ -170,11 +185,18 @@ public final class ResolutionUpdate {
                     operation, write -> lastRank == null || operations.getValue(write) < lastRank.level());
             Rank confirmation = confirmer == NONE ? ownRank : Rank.createRank(graph, operation, confirmer, true);
             rank = confirmation.compareWith(graph, ownRank) <= 0 ? confirmation : ownRank;
+            rank = operations.getNextClaim(operation) == NONE
+                    ? rank
+                    : getClaims(operation).selectEarlierRank(rank);
         }
         queue.add(new Item(rank, ownRank));
         if (rank.compareWithDecision(graph, operation, editor.getDecision(operation)) > 0) {
             retractDecision(operation);
         }
+    }
+
+    private JoinClaims getClaims(int join) {
+        return claimsByJoin.computeIfAbsent(join, _ -> new JoinClaims(graph, join));
     }
 
     private int findHighestConfirmer(int join, IntPredicate filter) {
@@ -194,19 +216,19 @@ public final class ResolutionUpdate {
         Rank rank = item.rank;
         int operation = rank.operation();
         EarlierDecisions decisions = advanceToRank(rank);
+        OperationCheck check = decisions.equals(latestDecisions)
+                ? latestCheck
+                : new OperationCheck(graph, decisions, new Lineages(graph, decisions), _ -> {});
         if (rank.isConfirmation()) {
             int confirmer = findHighestConfirmer(
                     operation,
-                    write -> operations.getValue(write) == rank.level()
+                    write -> rank.sharesJoinPhase(Rank.createRank(graph, operation, write, true))
                             && decisions.getStatus(write) == OperationStatus.VALID);
-            if (confirmer == NONE) {
+            if (confirmer == NONE && !getClaims(operation).examineClaims(rank, check, editor::includesOperation)) {
                 queueNextItem(item.ownRank, rank);
                 return;
             }
         }
-        OperationCheck check = decisions.equals(latestDecisions)
-                ? latestCheck
-                : new OperationCheck(graph, decisions, new Lineages(graph, decisions), _ -> {});
         // An operation that is canceled with this level is canceled with any lower one.
         OperationStatus status = check.checkOperation(operation, rank.level());
         int source = rank.isConfirmation() || status == OperationStatus.CANCELED
@@ -232,6 +254,7 @@ public final class ResolutionUpdate {
             }
         }
         editor.setDecision(operation, rank.encodeDecision(status));
+        claimsByJoin.remove(operation);
     }
 
     /** Returns the decisions before {@code rank}. A reconsidered operation can repeat ranks that the queue has passed. */
@@ -325,6 +348,7 @@ public final class ResolutionUpdate {
     }
 
     private void notifyReader(int reader, Effect effect) {
+        reconsiderClaimedJoin(reader);
         int decision = editor.getDecision(reader);
         boolean keepsDecision = (effect == Effect.RESTRICTS && decision == Rank.CANCELED_DECISION)
                 || (effect == Effect.RELAXES && decision == Rank.VALID_DECISION);

@@ -105,7 +105,9 @@ public final class RoomState {
     /** Visits each entry that {@code event} changed to another level than it has here, and its winner. Resolves no other state. */
     public void visitReplacedEntries(StateEvent event, BiConsumer<LevelDelta.Entry, @Nullable StateEvent> visitor) {
         if (resolution != null) {
-            resolution.getLevels().visitReplacedEntries(event.index, (entry, winner) -> visitor.accept(entry, findEvent(winner)));
+            resolution
+                    .getLevels()
+                    .visitReplacedEntries(event.index, (entry, winner) -> visitor.accept(entry, findEvent(winner)));
         }
     }
 

@@ -56,8 +56,16 @@ final class ReferenceRegisters {
         OLD_VALUE
     }
 
-    private record Item(Operation operation, long level, boolean isConfirmation) {
+    /** {@code claimant} is null unless the item is its claim on the join {@code operation}. */
+    private record Item(Operation operation, long level, boolean isConfirmation, Operation claimant) {
+        Item(Operation operation, long level, boolean isConfirmation) {
+            this(operation, level, isConfirmation, null);
+        }
+
         int getPhase() {
+            if (claimant != null) {
+                return claimant.isLate ? 4 : 1;
+            }
             if (isConfirmation || operation.isLate) {
                 return isConfirmation ? 1 : 4;
             }
@@ -151,6 +159,13 @@ final class ReferenceRegisters {
                 .thenComparing(Item::operation, ORDER));
         for (Operation operation : operations) {
             queue.add(new Item(operation, operation.initialLevel, false));
+            if (operation.senderJoin != null
+                    && operation.initialLevel != INFINITE
+                    && Stream.of(operation.sender, USERS_DEFAULT)
+                            .anyMatch(entry -> !Objects.equals(
+                                    operation.cited.get(entry), operation.senderJoin.cited.get(entry)))) {
+                queue.add(new Item(operation.senderJoin, operation.initialLevel, false, operation));
+            }
             if (operation.kind == Kind.LEAVE) {
                 statuses.put(operation, Status.VALID);
             }
@@ -159,6 +174,14 @@ final class ReferenceRegisters {
             Item item = queue.remove();
             if (!statuses.containsKey(item.operation)) {
                 examineItem(item, queue);
+            }
+        }
+        for (Operation operation : operations) {
+            if (statuses.get(operation) != Status.CANCELED
+                    && operation.senderJoin != null
+                    && !isValid(operation.senderJoin)) {
+                throw new AssertionError(
+                        "event " + operation.node.index() + " holds although its sender's join is canceled");
             }
         }
         List<Operation> valid =
@@ -240,13 +263,19 @@ final class ReferenceRegisters {
     }
 
     private void examineItem(Item item, PriorityQueue<Item> queue) {
-        Operation operation = item.operation;
+        Operation operation = Objects.requireNonNullElse(item.claimant, item.operation);
         long level = item.isConfirmation
                 ? item.level
                 : Math.min(item.level, readValue(operation, operation.sender, Purpose.QUEUE));
         Status status = checkOperation(operation, level);
         if (status != Status.CANCELED && level < item.level) {
-            queue.add(new Item(operation, level, false));
+            queue.add(new Item(item.operation, level, false, item.claimant));
+            return;
+        }
+        if (item.claimant != null) {
+            if (status != Status.CANCELED) {
+                statuses.put(item.operation, Status.VALID);
+            }
             return;
         }
         if (status == Status.VALID

@@ -20,7 +20,6 @@ import static org.dunmore.weft.core.state.RegisterChange.setTopic;
 
 import org.dunmore.weft.core.auth.Membership;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Merges in which an operation is decided before a write that it depends on, or depends on an overridden one. */
 class RegisterUndecidedWriteTest extends RegisterRoomFixture {
@@ -96,12 +95,33 @@ class RegisterUndecidedWriteTest extends RegisterRoomFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "a raised default level confirms no join", withExceptions = AssertionError.class)
     void closingKeepsTheJoinOfAUserWhomTheDefaultRaisedAboveItsSender() {
-        forkBase(joinRoom("@newcomer:n"), setLevel(CREATOR, USERS_DEFAULT, 75), banUser("@newcomer:n", SECOND_MODERATOR));
+        forkBase(
+                joinRoom("@newcomer:n"),
+                setLevel(CREATOR, USERS_DEFAULT, 75),
+                banUser("@newcomer:n", SECOND_MODERATOR));
         forkBase(setJoinRule(MODERATOR, "invite"));
 
         assertCanceled();
+    }
+
+    @Test
+    void closingKeepsAJoinIfItsUserActedOnAConcurrentPromotion() {
+        forkBase(joinRoom("@newcomer:n"));
+        forkBase(setLevel(ADMIN, "@newcomer:n", 75));
+        room.appendAfterAll(setTopic("@newcomer:n"));
+        forkBase(setJoinRule(MODERATOR, "invite"));
+
+        assertCanceled();
+    }
+
+    @Test
+    void demotedUserCannotBackdateAJoinAndAClaimOnIt() {
+        int promoted = forkBase(setLevel(ADMIN, "@newcomer:n", 75));
+        room.appendChain(promoted, setLevel(ADMIN, "@newcomer:n", 0), setJoinRule(MODERATOR, "invite"));
+        int join = forkBase(joinRoom("@newcomer:n"));
+
+        assertCanceled(join, room.appendChain(room.mergeFrontiers(promoted, join), setTopic("@newcomer:n")));
     }
 
     @Test
