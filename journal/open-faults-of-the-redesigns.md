@@ -1,6 +1,18 @@
 # Open faults of the disk repair, the server log and room upgrades
 
-These designs were tested independently, as real processes. Each fault here repeated, passed without its trigger, and is not fixed. None has a test in the project yet. [registers.md](registers.md) has the faults of the new room version.
+These designs were tested independently, as real processes. The faults under "Damage without a mirror", "The server log" and "Room upgrades" repeated, passed without their trigger, and have since been fixed, each with a test.
+
+## Still open
+
+These were found by reading the fixes. None has been reproduced, and none has a test.
+
+| Fault | What a fix needs |
+|---|---|
+| Rows that grant no access keep their last readable value after damage without a mirror | Withholding them would lose intact data. An upload's entry could be checked against the erasures |
+| A rebuild drops an event directly behind a gap if its `ORIGINS` row is lost too | Trying the known keys against the event's ID, as for a lost sender |
+| A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's, and a server never deletes its own events |
+| A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | 1b6777a5 compared clocks. No other record exists |
+| A departed top-level server that may hold a revocation blocks an erasure | It would have to send the revocation, which the origin may not read |
 
 ## Damage without a mirror
 
@@ -30,8 +42,8 @@ Most of these have one cause: a copy is a new, irreversible event, while its ori
 
 ## Checks that are weaker than at 1b6777a5
 
-- Three erasure tests now keep a top-level server reachable, because a departed origin signs only on its request.
-- Three tests of a join that waits for a withdrawal have no successor, although inviters on 1b6777a5 still withdraw by a kick.
+- Since restored: three erasure tests kept a top-level server reachable, because a departed origin signs only on its request.
+- Since restored, with the wait itself, which had been deleted by mistake: three tests of a join that waits for a withdrawal had no successor, although inviters on 1b6777a5 still withdraw by a kick.
 - `BranchMemoryTest` keeps its limit, but has another baseline and a small cache.
 - Where both stores precede the server log, the tests accept a locked account in place of the later password.
 - The checker knows no signed declines, and misses a requested removal of a level that the server drops.
