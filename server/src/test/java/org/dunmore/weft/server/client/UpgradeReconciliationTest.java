@@ -106,6 +106,17 @@ class UpgradeReconciliationTest {
     }
 
     @Test
+    void concurrentKickAndInviteLeaveTheUserInvited() {
+        federation.splitOff(north);
+        admin.changeMembership(roomId, "kick", member.id).assertOk();
+        admin.changeMembership(roomId, "invite", member.id).assertOk();
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, member, "join");
+        federation.healSplit();
+        awaitMembership(newId, member, "invite");
+    }
+
+    @Test
     void guestOfABrieflyPublicRoomIsMoved() {
         federation.splitOff(east);
         putState(moderator, roomId, EventTypes.JOIN_RULES, "{'join_rule':'public'}");

@@ -54,7 +54,8 @@ final class CopySource {
     }
 
     /** Returns the newest accepted write. What follows a refused unban is refused too. */
-    private @Nullable StateWrite selectInLineage(@Nullable StateEvent newest) {
+    @Nullable
+    StateWrite selectInLineage(@Nullable StateEvent newest) {
         StateWrite selected = null;
         for (StateEvent event = newest; event != null; event = event.getReplacedEvent()) {
             if (room.getCurrentState().isCanceled(event)) {

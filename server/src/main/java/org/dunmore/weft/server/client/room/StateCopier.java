@@ -28,6 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
  * of the stored rooms: the merge of their resolved values with the value that a user has set in the replacement.
  */
 final class StateCopier {
+    private static final int MAX_REPEATED_INVITES = 32;
+
     private final KeyValueStore store;
     private final UpgradeLinks links;
     private final List<WriteIndex> sources;
@@ -101,7 +103,7 @@ final class StateCopier {
     @Nullable
     Copy createCopy(WriteIndex.Key key) {
         StateWrite userWrite = target.findUserWrite(key.type(), key.stateKey());
-        StateWrite sourceWrite = mergeSources(source -> source.selectWrite(key));
+        StateWrite sourceWrite = mergeSources(source -> selectNextWrite(source, key));
         // A kick ends one membership, so any removal in the replacement has fulfilled it.
         boolean isFulfilled = sourceWrite != null
                 && sourceWrite.isKick()
@@ -153,6 +155,30 @@ final class StateCopier {
                 original.event().getId(),
                 findLateSender(original),
                 current != null && !isLate(original));
+    }
+
+    /** A removal precedes the invite that followed it, so that a user who has not accepted that invite does not stay joined. */
+    private @Nullable StateWrite selectNextWrite(CopySource source, WriteIndex.Key key) {
+        StateWrite selected = source.selectWrite(key);
+        if (selected == null
+                || selected.event().getMembership() != Membership.INVITE
+                || selected.room().getCurrentState().getMembership(key.stateKey()) != Membership.INVITE
+                || !Memberships.isPresent(target.room.getCurrentState().getMembership(key.stateKey()))) {
+            return selected;
+        }
+        StateWrite write = selected;
+        for (int count = 0;
+                count < MAX_REPEATED_INVITES
+                        && write != null
+                        && isLate(write)
+                        && !isKnown(write, target.room, target.room.getCurrentFrontier());
+                count++) {
+            if (write.isKick() || write.isUnban()) {
+                return write;
+            }
+            write = source.selectInLineage(write.event().getReplacedEvent());
+        }
+        return selected;
     }
 
     private ObjectNode createSettingContent(WriteIndex.Key key, @Nullable StateWrite winner) {
