@@ -143,6 +143,10 @@ Each row is one graph with two histories. A server sees only the graph, because 
 | A self-demotion from 100 and then a ban by a user of at most 100, concurrent with the banned user's promotion of *X* to 100 | The promotion is backdated. *X* must not get 100 | The promotion is a year old, and the other two are backdated, with an accomplice whom the user can promote on the same fork. *X* must keep 100, because nobody may demote an equal |
 | A kick, concurrent with a ban, an unban and a rejoin of its target | The kick came first. Without a split the user is joined | The kick came last. Without a split the user is out |
 | A moderator sets *X* to 0, the default rises to 75, and a user of 75 kicks *X*. Concurrently a user of 60 kicks the moderator, and *X*, who has seen that and the default, acts with 75 | The kick of *X* is backdated. The change of *X*, an equal, must hold | The kick of the moderator is backdated. The higher user's kick must hold. So both hold, although a kick should cancel its target's changes |
+| A user of 50 kicks *X*, who is then promoted to 100. On a second side *M* promotes *X* to 50, which cancels the kick, and *X* acts after both sides. On a third a user of 75 bans *M*, which restores the kick | The ban is backdated, after a year of changes by *X*. They must hold, because its sender is below *X* | The kick and the ban are a year old. The promotion by *M* and the changes are forks of a banned and a kicked user. The kick must hold. So both hold, although *X* acted after the kick |
 
 In the third row *X* can do all that the former level could. So the other forks of a self-demoted user, such as a second self-demotion that cancels their own changes, add no power, and a rule against them would only improve the count.
 Their backdated join never makes them a member. In the fourth row the stricter result costs the user one more join. The other would lose a confirmed kick, which the moderator cannot repeat for the changes that it should have canceled.
+
+In the last row a consistent result needs a rule that cancels either the changes or the kick. The first lets a user of 75 undo every ban and promotion by a user of 100, and the second lets two removed users enter a closed room.
+What remains can be repaired: *X* joins again in the first history, and in the second a demotion cancels all further forks. It needs a valid promotion of *X* that follows the kick and reaches its sender's level.

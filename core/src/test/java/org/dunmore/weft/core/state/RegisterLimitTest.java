@@ -7,6 +7,7 @@ import static org.dunmore.weft.core.state.RegisterChange.CREATOR;
 import static org.dunmore.weft.core.state.RegisterChange.DEPUTY;
 import static org.dunmore.weft.core.state.RegisterChange.MEMBER;
 import static org.dunmore.weft.core.state.RegisterChange.MODERATOR;
+import static org.dunmore.weft.core.state.RegisterChange.SECOND_MODERATOR;
 import static org.dunmore.weft.core.state.RegisterChange.USERS_DEFAULT;
 import static org.dunmore.weft.core.state.RegisterChange.banUser;
 import static org.dunmore.weft.core.state.RegisterChange.joinRoom;
@@ -16,6 +17,7 @@ import static org.dunmore.weft.core.state.RegisterChange.setLevel;
 import static org.dunmore.weft.core.state.RegisterChange.setTopic;
 import static org.dunmore.weft.core.state.RegisterChange.unbanUser;
 
+import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.junit.jupiter.api.Test;
 
@@ -91,5 +93,42 @@ class RegisterLimitTest extends RegisterRoomFixture {
         room.appendChain(raised, setTopic(DEPUTY), kickUser(DEPUTY, MEMBER));
 
         assertCanceled(entry);
+    }
+
+    /** The first of two histories of one graph. Canceling the ban of BYSTANDER lets DEPUTY undo a higher user's change. */
+    @Test
+    void backdatedBanThatRestoresAKickCancelsNoChangeOfAHigherUser() {
+        appendKickAndPromotion();
+        int promotion = forkBase(setLevel(MODERATOR, MEMBER, 50));
+        room.appendAfterAll(banUser(MEMBER, BYSTANDER));
+        assertLevels(Map.of(MEMBER, 100, DEPUTY, 75));
+        assertMembership(BYSTANDER, Membership.BAN);
+
+        forkBase(banUser(DEPUTY, MODERATOR));
+
+        assertCanceled(promotion);
+        room.appendAfterAll(joinRoom(MEMBER));
+        assertMembership(MEMBER, Membership.JOIN);
+    }
+
+    /** The second history. Canceling the kick lets a banned and a kicked user undo it with forks. */
+    @Test
+    void forksOfABannedAndAKickedUserCancelNoKickAndLoseToADemotion() {
+        int kicked = appendKickAndPromotion();
+        int honest = room.mergeFrontiers(kicked, forkBase(banUser(DEPUTY, MODERATOR)));
+        assertMembership(MEMBER, Membership.LEAVE);
+
+        int promotion = forkBase(setLevel(MODERATOR, MEMBER, 50));
+        int ban = room.appendChain(room.mergeFrontiers(kicked, promotion), banUser(MEMBER, BYSTANDER));
+
+        assertCanceled(promotion);
+        assertMembership(MEMBER, Membership.LEAVE);
+        room.appendChain(honest, setLevel(CREATOR, MEMBER, 0));
+        assertCanceled(promotion, ban);
+    }
+
+    /** A user of level 50 kicks MEMBER, whom ADMIN then promotes to 100. Returns the frontier after that. */
+    private int appendKickAndPromotion() {
+        return forkBase(joinRoom(SECOND_MODERATOR), kickUser(SECOND_MODERATOR, MEMBER), setLevel(ADMIN, MEMBER, 100));
     }
 }
