@@ -47,6 +47,8 @@ A room whose creators have left can never accept an `m.room.tombstone`, because 
 
 ## Mistakes
 
+- The second design at first accepted every change that had a copy, so that a later demotion would not undo it. A forged mark then raised a level, and a copy survived a concurrent ban of its original's sender. Now a copy exempts a change only from the decisions that follow it.
+- A client on the previous release stored a copy's mark again with its own edit, which was then undone. A mark now names the event that it replaces.
 - The first rule refused a sender only after a kick or a ban that was written in the new room. A moderator who had left it, or whose ban was a copy from a concurrent upgrade's room, could still ban through the old room.
 - The first levels of a room that was upgraded twice in a split counted as changes of every entry, which could undo a demotion on the other side. Comparing them with the concurrent upgrade's levels still lost a demotion in 1 of 60 random runs. Now each room of the losing chain is copied, oldest first.
 - I blamed two lost promotions in `RandomUpgradesTest` on the old version's merge. One had another cause: it followed an automatic tombstone that its sender had not seen. Users' levels are now copied after a tombstone too.

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.listBodies;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -114,6 +116,74 @@ class UpgradeReconciliationTest {
         awaitMembership(newId, member, "join");
         federation.healSplit();
         awaitMembership(newId, member, "invite");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void banInTheReplacementUndoesOnlyConcurrentCopies(boolean isConcurrent) {
+        String newId = upgradeRoom(creator, roomId);
+        List.of(admin, moderator).forEach(user -> awaitMembership(newId, user, "join"));
+        federation.splitOff(north);
+        setLevel(moderator, roomId, guest, 50);
+        moderator.changeMembership(roomId, "ban", member.id).assertOk();
+        awaitLevel(newId, guest, "50");
+        awaitMembership(newId, member, "ban");
+        if (!isConcurrent) {
+            federation.healSplit();
+        }
+        admin.changeMembership(newId, "ban", moderator.id).assertOk();
+        federation.healSplit();
+        federation.runBackgroundWork();
+        awaitLevel(newId, guest, isConcurrent ? "" : "50");
+        awaitMembership(newId, member, isConcurrent ? "join" : "ban");
+    }
+
+    @Test
+    void forgedMarkDoesNotAdmitARefusedPromotion() {
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, admin, "join");
+        setLevel(creator, newId, admin, 50);
+        federation.exchangeEvents();
+        setLevel(admin, roomId, guest, 100);
+        String grantId = getState(admin, roomId, EventTypes.POWER_LEVELS)
+                .get("org.dunmore.weft.revision")
+                .stringValue();
+        authorMarkedLevel(
+                newId,
+                guest,
+                "{\"event_id\":\"%s\",\"replaces\":%s}"
+                        .formatted(
+                                grantId,
+                                getState(admin, newId, EventTypes.POWER_LEVELS).get("org.dunmore.weft.revision")));
+        federation.runBackgroundWork();
+        assertThat(readValue(newId, EventTypes.POWER_LEVELS, "/users/" + guest.id))
+                .isIn("", "1");
+    }
+
+    @Test
+    void editThatKeepsTheMarkOfACopyStays() {
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, admin, "join");
+        setLevel(creator, roomId, guest, 10);
+        awaitLevel(newId, guest, "10");
+        federation.exchangeEvents();
+        authorMarkedLevel(
+                newId,
+                moderator,
+                getState(admin, newId, EventTypes.POWER_LEVELS)
+                        .get("org.dunmore.weft.copy_of")
+                        .toString());
+        federation.runBackgroundWork();
+        awaitLevel(newId, moderator, "1");
+    }
+
+    /** Sets the level of {@code target} to 1, as a server would that does not remove a client's {@code mark}. */
+    private void authorMarkedLevel(String id, User target, String mark) {
+        byte[] content = "{\"users\":{\"%s\":1},\"org.dunmore.weft.copy_of\":%s}"
+                .formatted(target.id, mark)
+                .getBytes(UTF_8);
+        ApiFixture.runOnLoop(() -> north.rooms.authorEvent(
+                north.getRoom(id), new EventBody(admin.id, EventTypes.POWER_LEVELS, "", content)));
     }
 
     @Test

@@ -16,7 +16,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The property by which an event of a replacement room declares itself a copy (docs/upgrades.md). Any sender can forge it.
  *
  * @param json has {@code event_id}, the copied event; {@code origin_id}, the first event in a chain of copies; {@code basis}, the newest
- *     events that the author held, by room; {@code untouched}, true if no user had set the entry; and {@code redacted}
+ *     events that the author held, by room; {@code untouched}, true if no user had set the entry; {@code replaces}, the
+ *     previous event of the key; and {@code redacted}
  */
 record CopyMark(JsonNode json) {
     static final String PROPERTY = "org.dunmore.weft.copy_of";
@@ -27,11 +28,18 @@ record CopyMark(JsonNode json) {
         }
         JsonNode json = Contents.parseContent(room.getEvent(event.getPosition()).getBody())
                 .path(PROPERTY);
-        return json.isObject() ? new CopyMark(json) : null;
+        // On the previous release, a client that edits the content of a copy stores its mark again.
+        return json.isObject() && json.path("replaces").stringValue("").equals(formatId(event.getReplacedEvent()))
+                ? new CopyMark(json)
+                : null;
     }
 
     static CopyMark createMark(
-            StateWrite original, ObjectNode basis, boolean isUntouched, @Nullable EventId redactionId) {
+            StateWrite original,
+            @Nullable StateEvent replaced,
+            ObjectNode basis,
+            boolean isUntouched,
+            @Nullable EventId redactionId) {
         ObjectNode json = JsonFields.createObject()
                 .put("event_id", original.event().getId().toString());
         if (original.findMark() != null) {
@@ -44,7 +52,11 @@ record CopyMark(JsonNode json) {
             json.put("redacted", true);
             basis.withArrayProperty(original.room().getId().toString()).add(redactionId.toString());
         }
-        return new CopyMark(json.set("basis", basis));
+        return new CopyMark(json.put("replaces", formatId(replaced)).set("basis", basis));
+    }
+
+    private static String formatId(@Nullable StateEvent event) {
+        return event == null ? "" : event.getId().toString();
     }
 
     @Nullable

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateChange;
@@ -118,115 +120,133 @@ final class CopySource {
         Boolean verdict = verdicts.get(write);
         if (verdict == null) {
             grantDepth++;
-            verdict = target.hasCopy(write) || (grantDepth <= MAX_GRANT_DEPTH && isPermitted(write));
+            verdict = grantDepth <= MAX_GRANT_DEPTH
+                    && (isPermitted(write, new TargetDecisions(target, null))
+                            || target.streamCopies(write)
+                                    .anyMatch(copy -> isPermitted(write, new TargetDecisions(target, copy))));
             grantDepth--;
             verdicts.put(write, verdict);
         }
         return verdict;
     }
 
-    private boolean isPermitted(StateWrite write) {
+    private boolean isPermitted(StateWrite write, TargetDecisions decisions) {
         StateEvent event = write.event();
         RoomState before = room.getState(event.getFrontierBefore());
         if (StateWrite.isOwnMembership(event)) {
-            return event.getMembership() == Membership.LEAVE || isPublic(before);
+            return event.getMembership() == Membership.LEAVE || isPublic(before, decisions);
         }
-        if (!isMember(event.getSender(), before)) {
+        if (!isMember(event.getSender(), before, decisions)) {
             return false;
         }
-        long senderLevel = getSenderLevel(event, before);
+        long senderLevel = getSenderLevel(event, before, decisions);
         // The old room has checked an undiminished level against all entries but those that were set in the
         // replacement.
         boolean isDiminished = senderLevel < before.getPowerLevels().getUserLevel(event.getSender());
-        return listRequirements(write).stream()
-                        .allMatch(requirement -> senderLevel >= requirement.level
-                                || (!isDiminished
-                                        && requirement.entries.stream()
-                                                .allMatch(entry -> target.findUserLevel(entry) == null)))
-                && (!isServerSeal(event)
-                        || target.room
-                                .getCurrentState()
-                                .getPowerLevels()
-                                .exceedsServer(
-                                        senderLevel,
-                                        event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length())));
+        for (Requirement requirement : listRequirements(write)) {
+            List<StateWrite> userLevels = requirement.entries.stream()
+                    .flatMap(target::streamUserLevels)
+                    .toList();
+            if ((isDiminished || userLevels.stream().anyMatch(decisions::isBinding))
+                    && senderLevel < requirement.level.applyAsLong(decisions.getStateAtCopy(userLevels.stream()))) {
+                return false;
+            }
+        }
+        return !isServerSeal(event)
+                || decisions
+                        .getStateAtCopy(Stream.empty())
+                        .getPowerLevels()
+                        .exceedsServer(
+                                senderLevel, event.getStateKey().substring(StateChange.SERVER_SEAL_PREFIX.length()));
     }
 
-    private boolean isPublic(RoomState before) {
+    private boolean isPublic(RoomState before, TargetDecisions decisions) {
         StateEvent joinRule = before.get(EventTypes.JOIN_RULES, "");
-        return target.room.getCurrentState().getJoinRule().equals("public")
+        List<StateWrite> userRules =
+                target.streamUserWrites(EventTypes.JOIN_RULES, "").toList();
+        return decisions.getLatestState(userRules.stream()).getJoinRule().equals("public")
                 || (joinRule != null
-                        && target.findUserWrite(EventTypes.JOIN_RULES, "") == null
+                        && userRules.stream().noneMatch(decisions::isBinding)
                         && isAccepted(new StateWrite(room, joinRule)));
     }
 
     /** A removal in the replacement counts for good, so that a readmission revives no refused change. */
-    private boolean isMember(String userId, RoomState before) {
-        if (target.streamUserWrites(EventTypes.MEMBER, userId)
-                .anyMatch(write -> write.isKick() || write.isBanOrSeal())) {
+    private boolean isMember(String userId, RoomState before, TargetDecisions decisions) {
+        List<StateWrite> userWrites =
+                target.streamUserWrites(EventTypes.MEMBER, userId).toList();
+        if (userWrites.stream()
+                .anyMatch(write -> decisions.isBinding(write) && (write.isKick() || write.isBanOrSeal()))) {
             return false;
         }
-        Membership membership = target.room.getCurrentState().getMembership(userId);
+        Membership membership = decisions.getLatestState(userWrites.stream()).getMembership(userId);
         if (membership == Membership.JOIN || membership == Membership.INVITE) {
             return true;
         }
-        StateWrite admission = target.findUserWrite(EventTypes.MEMBER, userId) == null
-                ? selectInLineage(before.get(EventTypes.MEMBER, userId))
-                : null;
+        StateEvent join = before.get(EventTypes.MEMBER, userId);
+        // As in one room, a leave cancels no concurrent change.
+        if (join == null || userWrites.stream().anyMatch(decisions::precedesCopy)) {
+            return false;
+        }
+        if (index.snapshotFrontier == StateGraph.EMPTY_FRONTIER) {
+            return isAccepted(new StateWrite(room, StateWrite.findAdmission(join)));
+        }
+        StateWrite admission = selectInLineage(join);
         return admission != null && admission.admitsUser();
     }
 
     /** Returns the lowest level that a user has set in the replacement, or else the level that an accepted write had granted. */
-    private long getSenderLevel(StateEvent event, RoomState before) {
+    private long getSenderLevel(StateEvent event, RoomState before, TargetDecisions decisions) {
         LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, event.getSender());
-        long currentLevel = target.room.getCurrentState().getPowerLevels().getUserLevel(event.getSender());
-        long usedLevel = before.getPowerLevels().getUserLevel(event.getSender());
-        return target.streamUserLevels(entry)
+        long latestLevel = decisions
+                .getLatestState(target.streamUserLevels(entry))
+                .getPowerLevels()
+                .getUserLevel(event.getSender());
+        PowerLevels usedLevels = before.getPowerLevels();
+        LevelDocument.Entry usedEntry = usedLevels.listsUser(event.getSender()) ? entry : StateWrite.USERS_DEFAULT;
+        return Stream.of(entry, usedEntry)
+                .distinct()
+                .flatMap(target::streamUserLevels)
+                .filter(decisions::isBinding)
                 .mapToLong(StateWrite::getPermissiveness)
                 .min()
                 .orElseGet(() -> {
-                    StateWrite grant = usedLevel <= currentLevel
+                    StateWrite grant = usedLevels.getUserLevel(event.getSender()) <= latestLevel
                             ? null
                             : index.selectLevel(
-                                    entry,
-                                    write -> write.isIncludedIn(event.getFrontierBefore())
-                                            && concernsTarget(write)
-                                            && isAccepted(write));
+                                    usedEntry,
+                                    write -> write.isIncludedIn(event.getFrontierBefore()) && isAccepted(write));
                     return grant == null || grant.level() == null
-                            ? currentLevel
-                            : Math.max(currentLevel, grant.getPermissiveness());
+                            ? latestLevel
+                            : Math.max(latestLevel, grant.getPermissiveness());
                 });
     }
 
-    /** A level that the replacement demands, and the entries that determine it. */
-    private record Requirement(long level, List<LevelDocument.Entry> entries) {
-        Requirement(long level, String property) {
-            this(level, List.of(new LevelDocument.Entry("", property)));
+    /** A level that a state of the replacement demands, and the entries that determine it. */
+    private record Requirement(ToLongFunction<RoomState> level, List<LevelDocument.Entry> entries) {
+        Requirement(String property, ToLongFunction<PowerLevels> level) {
+            this(state -> level.applyAsLong(state.getPowerLevels()), List.of(new LevelDocument.Entry("", property)));
         }
     }
 
     private List<Requirement> listRequirements(StateWrite write) {
-        PowerLevels levels = target.room.getCurrentState().getPowerLevels();
         StateEvent event = write.event();
         String stateKey = event.getStateKey();
-        Requirement ban = new Requirement(levels.getBanLevel(), "ban");
+        Requirement ban = new Requirement("ban", PowerLevels::getBanLevel);
         if (event.getType().equals(EventTypes.MEMBER)) {
             if (write.admitsUser()) {
-                return List.of(new Requirement(levels.getInviteLevel(), "invite"));
+                return List.of(new Requirement("invite", PowerLevels::getInviteLevel));
             }
-            Requirement kick = new Requirement(levels.getKickLevel(), "kick");
-            Requirement rank = createRankRequirement(levels, stateKey);
+            Requirement kick = new Requirement("kick", PowerLevels::getKickLevel);
+            Requirement rank = createRankRequirement(stateKey);
             return write.isUnban() ? List.of(rank, kick, ban) : List.of(rank, write.isKick() ? kick : ban);
         }
         if (event.getType().equals(EventTypes.SEAL)) {
             return isServerSeal(event)
                     ? List.of(ban)
-                    : List.of(
-                            ban,
-                            createRankRequirement(levels, stateKey.substring(StateChange.USER_SEAL_PREFIX.length())));
+                    : List.of(ban, createRankRequirement(stateKey.substring(StateChange.USER_SEAL_PREFIX.length())));
         }
         Requirement type = new Requirement(
-                levels.getRequiredLevel(event.getType(), true),
+                state -> state.getPowerLevels().getRequiredLevel(event.getType(), true),
                 List.of(
                         new LevelDocument.Entry(LevelDocument.EVENTS, event.getType()),
                         new LevelDocument.Entry("", "state_default")));
@@ -234,21 +254,23 @@ final class CopySource {
         if (entry == null) {
             return List.of(type);
         }
-        Requirement newValue = new Requirement(Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of());
+        Requirement newValue =
+                new Requirement(_ -> Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of());
         if (entry.section().equals(LevelDocument.USERS)) {
             return entry.name().equals(event.getSender())
                     ? List.of(type, newValue)
-                    : List.of(type, newValue, createRankRequirement(levels, entry.name()));
+                    : List.of(type, newValue, createRankRequirement(entry.name()));
         }
-        StateWrite current = target.index.selectLevel(entry, _ -> true);
-        long oldLevel = Objects.requireNonNullElse(
-                current == null ? null : current.level(), LevelDocument.getDefaultLevel(entry));
+        ToLongFunction<RoomState> oldLevel = state -> Objects.requireNonNullElse(
+                LevelDocument.parseContent(LevelDocument.readContent(target.room, state))
+                        .findLevel(entry),
+                LevelDocument.getDefaultLevel(entry));
         return List.of(type, newValue, new Requirement(oldLevel, List.of(entry)));
     }
 
-    private static Requirement createRankRequirement(PowerLevels levels, String userId) {
+    private static Requirement createRankRequirement(String userId) {
         return new Requirement(
-                Math.min(levels.getUserLevel(userId), PowerLevels.INFINITE - 1) + 1,
+                state -> Math.min(state.getPowerLevels().getUserLevel(userId), PowerLevels.INFINITE - 1) + 1,
                 List.of(new LevelDocument.Entry(LevelDocument.USERS, userId), StateWrite.USERS_DEFAULT));
     }
 

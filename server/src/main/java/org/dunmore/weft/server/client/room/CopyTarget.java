@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A replacement room. It separates the values that its users have set from the copies. */
 final class CopyTarget {
+    private static final int MAX_COPY_COUNT = 8;
+
     final WriteIndex index;
     final Room room;
 
@@ -82,11 +84,11 @@ final class CopyTarget {
                 : writes.getFirst().level();
     }
 
-    boolean hasCopy(StateWrite original) {
-        LevelDocument.Entry entry = original.entry();
-        return (entry == null ? streamWritesOfKey(room, original.event()) : index.listWrites(entry).stream())
-                .anyMatch(write ->
-                        write.isCopyOf(original) && !room.getCurrentState().isCanceled(write.event()));
+    /** Returns the first events that name {@code original}. */
+    Stream<StateWrite> streamCopies(StateWrite original) {
+        return streamWritesOfKey(room, original.event())
+                .filter(write -> write.isCopyOf(original))
+                .limit(MAX_COPY_COUNT);
     }
 
     /** Returns all events of {@code room} with the type and the state key of {@code event}, which can be of another room. */

@@ -57,9 +57,21 @@ final class RoomMigration {
 
     /** Returns the local members of the old room that have yet to be moved, or whose move a merge or an undone copy has reduced to an invite. */
     private List<String> listWaitingMembers() {
-        return services.listLocalMembers(room).stream()
-                .filter(userId -> !isFinished(userId) || hasCopiedInvite(userId))
+        return room
+                .getCurrentState()
+                .listEvents(event -> event.getType().equals(EventTypes.MEMBER)
+                        && Identifiers.isUserOfServer(event.getStateKey(), context.serverName()))
+                .stream()
+                .map(StateEvent::getStateKey)
+                .filter(userId -> isMember(userId) && (!isFinished(userId) || hasCopiedInvite(userId)))
                 .toList();
+    }
+
+    /** Includes a moved user whose removal from the old room the replacement has undone. */
+    private boolean isMember(String userId) {
+        StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+        return RoomAccess.isJoined(room, userId)
+                || (member != null && member.isPowerEvent() && isFinished(userId) && hasCopiedInvite(userId));
     }
 
     private boolean hasCopiedInvite(String userId) {
@@ -114,7 +126,7 @@ final class RoomMigration {
                     if (hasLeft(successor, userId)) {
                         markFinished(userId);
                     } else if (links.isReplacement(room, successor)
-                            && RoomAccess.isJoined(room, userId)
+                            && isMember(userId)
                             && isAdmitted(successor, userId)) {
                         ClientErrors.requireStorage(context);
                         services.memberships().joinRoom(successor, userId, null);

@@ -137,6 +137,7 @@ final class StateCopier {
                 CopyMark.PROPERTY,
                 CopyMark.createMark(
                                 original,
+                                current,
                                 createBasis(),
                                 userWrite == null,
                                 redaction == null ? null : redaction.getId())
@@ -267,7 +268,13 @@ final class StateCopier {
         changes.forEach(change -> LevelDocument.setEntry(content, change.entry, change.level));
         content.set(
                 CopyMark.PROPERTY,
-                CopyMark.createMark(original, createBasis(), false, null).json());
+                CopyMark.createMark(
+                                original,
+                                target.room.getCurrentState().get(EventTypes.POWER_LEVELS, ""),
+                                createBasis(),
+                                false,
+                                null)
+                        .json());
         return new Copy(
                 EventTypes.POWER_LEVELS,
                 "",
