@@ -161,6 +161,9 @@ public enum Table {
     MOVED_ADDRESSES(0xCE, Kind.REPLICATED),
     UNREPORTED_MERGES(0xCF, Kind.PRIMARY),
 
+    // Disk space: 0xDA-0xDF
+    DISK_SAMPLES(0xDA),
+
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81, Kind.PRIMARY),

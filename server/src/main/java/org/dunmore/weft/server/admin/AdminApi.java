@@ -65,6 +65,7 @@ public final class AdminApi {
         api.addAsyncRoute("POST", "/registration_tokens/delete", serverLog.awaitRows(accounts::deleteToken));
         DiskPurger purger = new DiskPurger(context);
         purger.startSchedule();
+        DiskForecast.startSampling(context);
         ErasureEndpoints erasures = new ErasureEndpoints(context, rooms, purger);
         api.addRoute("POST", "/rooms/{roomId}/erase/{eventId}", erasures::eraseEvent);
         api.addRoute("POST", "/erasure_codes", erasures::acceptCode);

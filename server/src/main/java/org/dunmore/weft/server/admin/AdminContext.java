@@ -11,6 +11,7 @@ import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TransportCounters;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a running server that the admin API reads or controls. */
 public record AdminContext(
@@ -24,6 +25,13 @@ public record AdminContext(
         MediaApi mediaApi,
         HttpServer clientServer,
         Eraser eraser) {
+    @Nullable
+    Double estimateDiskDaysLeft() {
+        return committer.isStorageAvailable()
+                ? DiskForecast.loadForecast(this).estimateDaysLeft(database.measureAvailableBytes())
+                : Double.valueOf(0);
+    }
+
     long measureMediaFreeBytes() {
         return new MediaDirectory(server.config().dataDirectory()).getFreeBytes();
     }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
@@ -86,6 +87,10 @@ final class Metrics {
                 "Free space for the data directory",
                 context.database().getFreeBytes());
         addGauge(
+                "disk_days_left",
+                "Days until a full disk refuses messages at the recent rate; +Inf without growth",
+                Objects.requireNonNullElse(context.estimateDiskDaysLeft(), Double.POSITIVE_INFINITY));
+        addGauge(
                 "unmirrored_bytes",
                 "Database bytes without a second copy on the disk",
                 context.database().countUnmirroredBytes());
@@ -140,12 +145,13 @@ final class Metrics {
         return Response.fromBytes(PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
     }
 
-    private void addGauge(String name, String help, long value) {
+    private void addGauge(String name, String help, Number value) {
         snapshots.metricSnapshot(GaugeSnapshot.builder()
                 .name("weft_" + name)
                 .help(help)
-                .dataPoint(
-                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
                 .build());
     }
 

@@ -36,6 +36,7 @@ public record ServerStatus(
         @Nullable Long clockOffsetMs,
         boolean storageAvailable,
         long diskFreeBytes,
+        @Nullable Double diskDaysLeft,
         @Nullable Long mediaFreeBytes,
         @Nullable DamageRow damage,
         String wireFormat,
@@ -52,6 +53,21 @@ public record ServerStatus(
             .build();
 
     private static final int MAX_NAME_LENGTH = 80;
+
+    private static final int LOW_DISK_DAYS = 14;
+
+    /** Returns whether the operator should be warned of {@link #diskDaysLeft}. */
+    public boolean hasFewDiskDaysLeft() {
+        return diskDaysLeft != null && diskDaysLeft < LOW_DISK_DAYS;
+    }
+
+    /** Returns a clause that follows the free space, or an empty string without an estimate. */
+    public String formatDiskDaysLeft() {
+        if (diskDaysLeft == null) {
+            return "";
+        }
+        return ", enough for " + (diskDaysLeft > 365 ? "over a year" : diskDaysLeft + " days") + " at the recent rate";
+    }
 
     static ServerStatus collectStatus(AdminContext context, ClockMonitor clock) {
         Node node = context.node();
@@ -74,6 +90,7 @@ public record ServerStatus(
                 clock.estimateOffsetMillis(),
                 context.committer().isStorageAvailable(),
                 context.database().getFreeBytes(),
+                context.estimateDiskDaysLeft(),
                 context.measureMediaFreeBytes(),
                 new DamageRow(
                         context.database().countUnmirroredBytes(),

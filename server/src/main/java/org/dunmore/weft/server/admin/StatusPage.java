@@ -44,7 +44,7 @@ final class StatusPage {
                 status.serverName(),
                 Html.format(
                         """
-                {}<p>Clock: {}. Key generation {}. {} MiB of disk free.</p>
+                {}<p>Clock: {}. Key generation {}. {} MiB of disk free{}.</p>
                 <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
@@ -54,6 +54,7 @@ final class StatusPage {
                         Html.formatTime(status.time()),
                         status.generation(),
                         status.diskFreeBytes() >> 20,
+                        status.formatDiskDaysLeft(),
                         status.rooms().size(),
                         status.rooms().size() > MAX_ROOM_ROWS
                                 ? "; the " + MAX_ROOM_ROWS + " with the most lag and events"

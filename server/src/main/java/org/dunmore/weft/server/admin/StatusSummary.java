@@ -32,6 +32,12 @@ final class StatusSummary {
         addRoomVersionLines();
         if (!status.storageAvailable()) {
             addLine("bad", "The disk is full, so messages are refused.");
+        } else if (status.hasFewDiskDaysLeft()) {
+            addLine(
+                    "warning",
+                    "The disk has {} MiB free{}.",
+                    status.diskFreeBytes() >> 20,
+                    status.formatDiskDaysLeft());
         }
         if (!status.keyCurrent()) {
             addLine(

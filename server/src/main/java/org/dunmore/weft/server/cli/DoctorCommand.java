@@ -184,7 +184,10 @@ final class DoctorCommand implements Callable<Integer> {
         }
         String free = (status.diskFreeBytes() >> 20) + " MiB free";
         if (status.storageAvailable()) {
-            printFinding(status.diskFreeBytes() < LOW_DISK_BYTES ? Level.WARNING : Level.OK, "disk", free);
+            printFinding(
+                    status.diskFreeBytes() < LOW_DISK_BYTES || status.hasFewDiskDaysLeft() ? Level.WARNING : Level.OK,
+                    "disk",
+                    free + status.formatDiskDaysLeft());
         } else {
             printFinding(
                     Level.ERROR,

@@ -33,7 +33,6 @@ import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
@@ -62,6 +61,9 @@ public final class Database implements AutoCloseable {
 
     /** Bounds the time for which {@link #readAllRows} keeps RocksDB from deleting obsolete files. */
     private static final int SCAN_STEP_BYTES = 256 << 10;
+
+    /** The most that a purge must copy before it deletes files: one compaction, or a blob file of data format 6. */
+    private static final long PURGE_STEP_BYTES = 256 << 20;
 
     static {
         RocksDB.loadLibrary();
@@ -294,6 +296,16 @@ public final class Database implements AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
+    /** Returns the bytes that new data can take before messages are refused. That includes the mirror, which yields its space. */
+    public long measureAvailableBytes() {
+        try {
+            long mirrorBytes = mirror.isReduced() ? 0 : Math.max(0, measureDataBytes() - countUnmirroredBytes());
+            return Math.max(0, getFreeBytes() + mirrorBytes - GroupCommitter.RESERVE_BYTES);
+        } catch (RocksDBException e) {
+            throw new StorageException("cannot read " + directory, e);
+        }
+    }
+
     /** Repairs all files from the mirror, and verifies them. If damage remains, it requests a rebuild and throws. Blocks. */
     public void repairAndVerifyFiles() {
         purgeLock.lock();
@@ -349,43 +361,67 @@ public final class Database implements AutoCloseable {
      * on meanwhile. A checkpoint within its lifetime keeps its files: see {@link #awaitCheckpointRelease}.
      */
     public void purgeDeletedData() {
+        purgeDeletedData(Long.MAX_VALUE);
+    }
+
+    /** {@code maxWindowBytes} limits the window of {@link TableRewriter#rewriteFiles}, which otherwise follows the free space. */
+    void purgeDeletedData(long maxWindowBytes) {
         purgeLock.lock();
-        try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
-                CompactRangeOptions compaction = new CompactRangeOptions()
-                        .setExclusiveManualCompaction(false)
-                        .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForce)) {
+        try {
             requireOpenHandle();
             // A compaction that meets damage stops all writes.
             repairFiles();
-            long dataBytes = rocks.getLongProperty("rocksdb.live-sst-files-size")
-                    + rocks.getLongProperty("rocksdb.live-blob-file-size")
-                    + valueLog.getTotalBytes();
-            // Only a serving database has a marker, and needs a reserve for new messages.
-            long requiredBytes = (marker == null ? 0 : GroupCommitter.RESUME_BYTES) + dataBytes;
-            if (mirrored && !mirror.isReduced() && getFreeBytes() < requiredBytes + dataBytes) {
+            long stepBytes = Math.min(measureDataBytes(), PURGE_STEP_BYTES);
+            long requiredBytes = getPurgeReserveBytes() + stepBytes;
+            if (mirrored && !mirror.isReduced() && getFreeBytes() < requiredBytes + stepBytes) {
                 mirror.setReduced(true);
             }
             if (getFreeBytes() < requiredBytes) {
                 throw new IOException("the rewrite needs " + (requiredBytes >> 20) + " MiB of free space");
             }
-            int endFileNumber = moveValues();
+            int endFileNumber;
             synchronized (this) {
-                writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
-                rocks.flush(flush);
+                endFileNumber = valueLog.startFile();
             }
-            deleteObsoleteFiles(endFileNumber);
-            setBlobAgeCutoff(1);
-            try {
-                rocks.compactRange(rocks.getDefaultColumnFamily(), null, null, compaction);
-            } finally {
-                setBlobAgeCutoff(EngineOptions.BLOB_AGE_CUTOFF);
-            }
+            new ValueMover(this).replaceFiles(endFileNumber);
+            // The window and its mirror leave half of the free space to new messages.
+            new TableRewriter(this, rocks, directory).rewriteFiles(Math.min(maxWindowBytes, getFreeBytes() / 4));
             deleteObsoleteFiles(endFileNumber);
         } catch (IOException | RocksDBException e) {
             throw new StorageException("cannot purge deleted data from " + directory, e);
         } finally {
             purgeLock.unlock();
         }
+    }
+
+    /** Returns whether a purge or a verification is running. */
+    public boolean isPurging() {
+        return purgeLock.isLocked();
+    }
+
+    /** Frees the mirror's obsolete copies. Throws if a running purge must stop, for a shutdown or for lack of space. */
+    void checkPurgeConditions() throws IOException {
+        if (closing) {
+            throw new IOException("the database is closed");
+        }
+        if (mirrored && mirror.mayHaveObsoleteCopies()) {
+            mirror.deleteObsoleteCopies(this::listLiveFiles);
+        }
+        if (getFreeBytes() < getPurgeReserveBytes()) {
+            throw new IOException("free space fell below " + (getPurgeReserveBytes() >> 20)
+                    + " MiB during the rewrite; a running backup may keep the old files on the disk");
+        }
+    }
+
+    /** Flushes the write-ahead log, and deletes the value files below {@code endFileNumber}, which must hold no current value. */
+    void deleteValueFiles(int endFileNumber) throws IOException, RocksDBException {
+        try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            synchronized (this) {
+                writeBatch(valueLog.createRecordDeletions(endFileNumber), true);
+                rocks.flush(flush);
+            }
+        }
+        deleteObsoleteFiles(endFileNumber);
     }
 
     /** Blocks until no checkpoint keeps files from before the call, and throws if one is still in use after a few seconds. */
@@ -650,25 +686,15 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** Returns a number below which no file of the value log holds a current value. */
-    private int moveValues() throws IOException {
-        int endFileNumber;
-        synchronized (this) {
-            endFileNumber = valueLog.startFile();
-        }
-        ValueMover mover = new ValueMover(this, endFileNumber);
-        while (mover.runStep()) {
-            if (closing) {
-                throw new IOException("the database is closed");
-            }
-        }
-        return endFileNumber;
+    /** Only a serving database has a marker, and needs a reserve for new messages. */
+    private long getPurgeReserveBytes() {
+        return marker == null ? 0 : GroupCommitter.RESUME_BYTES;
     }
 
-    private void setBlobAgeCutoff(double cutoff) throws RocksDBException {
-        rocks.setOptions(MutableColumnFamilyOptions.builder()
-                .setBlobGarbageCollectionAgeCutoff(cutoff)
-                .build());
+    private long measureDataBytes() throws RocksDBException {
+        return rocks.getLongProperty("rocksdb.live-sst-files-size")
+                + rocks.getLongProperty("rocksdb.live-blob-file-size")
+                + valueLog.getTotalBytes();
     }
 
     /** Without CURRENT, RocksDB would create a new one, and at the next start delete every table as obsolete. */

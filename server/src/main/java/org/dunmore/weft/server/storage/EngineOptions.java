@@ -26,6 +26,9 @@ final class EngineOptions implements AutoCloseable {
     /** Larger values go to blob files, which compaction does not rewrite. */
     private static final int MIN_BLOB_BYTES = 4096;
 
+    /** A purge frees space only in whole files. */
+    private static final int BLOB_FILE_BYTES = 16 << 20;
+
     /**
      * The size of a memtable's blocks and of a file's buffer. The allocator maps a larger one anew each time (launch.sh),
      * and its page faults cost more than filling it.
@@ -100,6 +103,7 @@ final class EngineOptions implements AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setEnableBlobFiles(true)
                 .setMinBlobSize(MIN_BLOB_BYTES)
+                .setBlobFileSize(BLOB_FILE_BYTES)
                 .setEnableBlobGarbageCollection(true)
                 .setBlobGarbageCollectionAgeCutoff(BLOB_AGE_CUTOFF)
                 .setAllowFAllocate(false)

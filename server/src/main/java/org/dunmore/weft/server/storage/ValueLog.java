@@ -181,12 +181,11 @@ final class ValueLog implements AutoCloseable {
         return filesByNumber.keySet().stream().map(ValueLog::getFileName).toList();
     }
 
-    long getTotalBytes() throws IOException {
-        long totalBytes = 0;
-        for (int number : filesByNumber.keySet()) {
-            totalBytes += Files.size(getPath(number));
-        }
-        return totalBytes;
+    /** A file that a concurrent purge has deleted counts as empty. */
+    long getTotalBytes() {
+        return filesByNumber.keySet().stream()
+                .mapToLong(number -> getPath(number).toFile().length())
+                .sum();
     }
 
     @Override

@@ -1,0 +1,71 @@
+package org.dunmore.weft.server.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.storage.Database.Write;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each file has values of all rooms, so a rewrite in the order of the keys would free none before its end. */
+class PurgeSpaceTest {
+    private static final int ROOM_COUNT = 10;
+
+    @TempDir
+    Path directory;
+
+    /** Values of 32 KiB go to blob files, and those of 256 KiB to the value log. */
+    @ParameterizedTest
+    @CsvSource({"32, 80, 16", "256, 200, 72"})
+    void purgeFreesADeletedRoomInBoundedSpace(int valueKib, long dataMib, long maxExtraMib) {
+        int valueCount = (int) (dataMib * 1024 / valueKib);
+        try (Database database = new Database(directory)) {
+            for (int index = 0; index < valueCount; index++) {
+                database.writeBatch(List.of(new Write(createKey(index), createValue(index, valueKib))), false);
+            }
+            for (int index = 0; index < valueCount; index += ROOM_COUNT) {
+                database.writeBatch(List.of(new Write(createKey(index), null)), false);
+            }
+            long initialBytes = measureFiles(directory);
+
+            CompletableFuture<Void> purge = CompletableFuture.runAsync(() -> database.purgeDeletedData(8 << 20));
+            long peakBytes = 0;
+            while (!purge.isDone()) {
+                peakBytes = Math.max(peakBytes, measureFiles(directory));
+                LockSupport.parkNanos(1_000_000);
+            }
+            purge.join();
+
+            assertThat(peakBytes - initialBytes).isLessThan(maxExtraMib << 20);
+            for (Path path : List.of(directory, directory.resolve(Mirror.DIRECTORY_NAME))) {
+                assertThat(measureFiles(path) >> 20).isBetween(dataMib * 9 / 10, dataMib * 9 / 10 + 2);
+            }
+            for (int index = 0; index < valueCount; index++) {
+                assertThat(database.get(createKey(index)))
+                        .isEqualTo(index % ROOM_COUNT == 0 ? null : createValue(index, valueKib));
+            }
+        }
+    }
+
+    private static long measureFiles(Path path) {
+        return Arrays.stream(path.toFile().listFiles()).mapToLong(File::length).sum();
+    }
+
+    private static byte[] createKey(int index) {
+        return Table.SEGMENTS.createKey(index % ROOM_COUNT, index);
+    }
+
+    private static byte[] createValue(int index, int valueKib) {
+        byte[] value = new byte[valueKib << 10];
+        new SplittableRandom(index).nextBytes(value);
+        return value;
+    }
+}
