@@ -96,6 +96,17 @@ export function findMessage(page, text) {
   return page.locator("#timeline .message", { hasText: text });
 }
 
+export function findRow(page, event) {
+  return page.locator(`#timeline [data-event-id="${event.event_id}"]`);
+}
+
+/** Selects the language `name` in the room list of a phone, and returns to the open room. */
+export async function selectLanguage(page, name) {
+  await page.locator("#close-room").click();
+  await clickButton(page, name);
+  await page.goBack();
+}
+
 export function findPerson(page, user) {
   return page.locator("#people-list li", { hasText: user.id });
 }

@@ -2,6 +2,7 @@ import { addChangeListener, notifyChange } from "./model/changes.js";
 import { session } from "./model/storage.js";
 import { store } from "./model/store.js";
 import { language } from "./text/translate.js";
+import { updateAlerts } from "./view/alerts.js";
 import { Application } from "./view/application.js";
 import { ignoreDoubleTaps } from "./view/double-tap.js";
 import { LoginForm } from "./view/login.js";
@@ -17,6 +18,7 @@ async function updateCachedPage() {
 addChangeListener(() => {
   Object.assign(document.documentElement, { lang: language.code, dir: language.direction });
   render(h(session ? Application : LoginForm, null), document.body);
+  updateAlerts();
   if (session) store.startRequests();
   else if (store.recording) store.discardRecording();
 });

@@ -64,7 +64,15 @@ test("a photo is shrunk, is announced during a split, and arrives after a restar
   const [download] = await Promise.all([readerPage.waitForEvent("download"), clickButton(readerPage, "Download")]);
   assert.equal(readFileSync(await download.path()).length, info.size);
 
+  await image.click();
+  const fullImage = readerPage.getByRole("dialog").getByRole("img");
+  await waitUntil("the photo is decoded", () => fullImage.evaluate((node) => node.naturalWidth === 1600));
+  await saveScreenshot(readerPage, "photo-viewer");
+  await clickButton(readerPage, "Full size");
+  assert.equal((await fullImage.boundingBox()).width, 1600);
+
   await confirmAction(findMessage(senderPage, "bridge.jpg"), "Remove");
+  await fullImage.waitFor({ state: "detached" });
   await image.waitFor({ state: "detached" });
 });
 

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, DESKTOP, saveScreenshot } from "../fixture.js";
-import { confirmAction, findMessage, findPerson, pages, readTexts, selectRoom, sendText } from "../pages.js";
+import { confirmAction, findMessage, findPerson, pages, readTexts, selectRoom, sendText, startChat } from "../pages.js";
 
 test("moderation acts on the open room, and its target learns by whom and why", async () => {
   const [owner, target] = await pages.registerUsers(0, 1);
@@ -73,7 +73,7 @@ test("a heal that cancels a removal restores the message on an open page", async
   const page = await pages.openRoom(owner, "Removals");
   const moderatorPage = await pages.openRoom(moderator, "Removals");
   await findMessage(moderatorPage, "disputed").waitFor();
-  assert.equal(await findMessage(moderatorPage, "disputed").getByRole("button").count(), 0);
+  assert.equal(await findMessage(moderatorPage, "disputed").getByRole("button", { name: "Remove" }).count(), 0);
   await clickButton(page, "People");
   await confirmAction(findPerson(page, moderator), "Make moderator");
   await findMessage(moderatorPage, "disputed").getByText("Remove").waitFor();
@@ -87,4 +87,49 @@ test("a heal that cancels a removal restores the message on an open page", async
   pages.cluster.runCommand("heal");
   await findMessage(moderatorPage, "disputed").waitFor();
   await findMessage(moderatorPage, "spam").getByText("without knowledge of the sender's ban").waitFor();
+});
+
+test("an appointed administrator appoints a moderator in a split, and the heal keeps both sides' changes", async () => {
+  const [owner, neighbor, administrator, nurse] = await pages.registerUsers(0, 0, 1, 1);
+  await owner.createRoom("Roles", neighbor, administrator, nurse);
+  const page = await pages.openRoom(owner, "Roles");
+  const remotePage = await pages.openRoom(administrator, "Roles");
+  for (const side of [page, remotePage]) await clickButton(side, "People");
+  await confirmAction(findPerson(page, administrator), "Make administrator");
+  await findPerson(remotePage, administrator).getByText("administrator", { exact: true }).waitFor();
+  pages.cluster.runCommand("cut", "0", "1");
+  await confirmAction(findPerson(remotePage, nurse), "Make moderator");
+  await confirmAction(findPerson(page, neighbor), "Make administrator");
+  pages.cluster.runCommand("heal");
+  for (const side of [page, remotePage]) {
+    for (const [role, user] of Object.entries({ creator: owner, administrator: neighbor, moderator: nurse })) {
+      await findPerson(side, user).getByText(role, { exact: true }).waitFor();
+    }
+  }
+  await saveScreenshot(page, "roles");
+});
+
+test("a missing server, another letter case and a ban each get an error that says what to do", async () => {
+  const [owner, user] = await pages.registerUsers(0, 1);
+  const [name, serverName] = owner.id.slice(1).split(":");
+  const options = { visibility: "public", room_alias_name: "FoodAid" };
+  const { room_id: roomId } = await owner.callApi("POST", "/createRoom", options);
+  const page = await pages.logInUser(user);
+  const joinRoom = async (localPart) => {
+    await page.getByLabel("Room address").fill(`#${localPart}:${serverName}`);
+    await page.keyboard.press("Enter");
+  };
+  await page.getByText("Join a room").click();
+  await joinRoom("foodaid");
+  await page.getByText(`Did you mean #FoodAid:${serverName}?`).waitFor();
+  await saveScreenshot(page, "letter-case");
+  await clickButton(page.locator("#room-list"), "Join");
+  await clickButton(page, "All rooms");
+  await startChat(page, name);
+  await page.getByText(`type the whole address, such as ${owner.id}.`).waitFor();
+  await owner.waitForMembership(roomId, user, "join");
+  await owner.callApi("POST", `/rooms/${roomId}/ban`, { user_id: user.id });
+  await page.getByText("Not a member").waitFor();
+  await joinRoom("FoodAid");
+  await page.getByText("You are banned from this room. Ask").waitFor();
 });

@@ -1,9 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { clickButton, saveScreenshot } from "../fixture.js";
-import { findMessage, pages, waitUntilOnScreen } from "../pages.js";
-
-const findRow = (page, event) => page.locator(`#timeline [data-event-id="${event.event_id}"]`);
+import { findMessage, findRow, pages, waitUntilOnScreen } from "../pages.js";
 
 function sendEdit(user, roomId, original, body) {
   return user.sendContent(roomId, {
@@ -41,7 +39,7 @@ test("an edit replaces the text everywhere, unless another user sent it or it is
   await page.getByText("No message or person was found").waitFor();
 });
 
-test("a reply and a reaction quote a message outside the window, and a poll and a location are shown", async () => {
+test("a reply quotes a message outside the window, and a distant reaction, a poll and a location are shown", async () => {
   const [writer, reader] = await pages.registerUsers(0, 0);
   const roomId = await writer.createRoom("Kinds", reader);
   const sendEvent = (type, content) => writer.callApi("PUT", `/rooms/${roomId}/send/${type}/${type}`, content);
@@ -52,7 +50,7 @@ test("a reply and a reaction quote a message outside the window, and a poll and 
     body: `> <${reader.id}> a false quotation\n\nOnly for trucks`,
     "m.relates_to": { "m.in_reply_to": question },
   });
-  const reaction = await sendEvent("m.reaction", {
+  await sendEvent("m.reaction", {
     "m.relates_to": { rel_type: "m.annotation", key: "👍", ...question },
   });
   const orphan = await writer.sendContent(roomId, {
@@ -72,9 +70,8 @@ test("a reply and a reaction quote a message outside the window, and a poll and 
   });
   const call = await sendEvent("m.call.invite", {});
 
-  for (const event of [reply, reaction]) await findRow(page, event).getByText("Is the road open?").waitFor();
+  await findRow(page, reply).getByText("Is the road open?").waitFor();
   assert.equal(await findRow(page, reply).locator(".text").textContent(), "Only for trucks");
-  await findRow(page, reaction).getByText("👍").waitFor();
   await findRow(page, orphan).getByText("a message that you cannot read").waitFor();
   assert.match(await findRow(page, poll).innerText(), /Which route\?\s+North\s+This is a poll/);
   assert.equal(await findRow(page, location).getByText("9.03, -38.74").getAttribute("href"), "geo:9.03,-38.74");
@@ -84,4 +81,5 @@ test("a reply and a reaction quote a message outside the window, and a poll and 
   await saveScreenshot(page, "relations");
   await findRow(page, reply).locator(".quotation").click();
   await waitUntilOnScreen(page, "filler 1.");
+  await findRow(page, question).getByRole("button", { name: "👍 1", pressed: false }).waitFor();
 });

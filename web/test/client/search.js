@@ -25,6 +25,7 @@ test("search pages through messages, shows their context, applies a redaction, a
   assert.equal((await readTexts(page, "#search")).length, 21);
   await clickButton(result, "Show nearby messages");
   await result.getByText("وصلت").waitFor();
+  assert.deepEqual(await result.locator("[aria-current=true] mark").allTextContents(), ["<b>crate</b>"]);
   await writer.callApi("PUT", `/rooms/${roomId}/redact/${eventId}/1`, {});
   await result.waitFor({ state: "detached" });
 
@@ -36,7 +37,7 @@ test("search pages through messages, shows their context, applies a redaction, a
   await saveScreenshot(page, "search");
 });
 
-test("opening a search result shows that message", async () => {
+test("opening a search result shows and marks that message", async () => {
   const [user] = await pages.registerUsers(0);
   const roomId = await user.createRoom("Archive");
   await user.sendText(roomId, "generator manual");
@@ -47,4 +48,6 @@ test("opening a search result shows that message", async () => {
   await clickButton(page, "Search");
   await clickButton(page, "Open");
   await waitUntilOnScreen(page, "generator manual");
+  assert.deepEqual(await readTexts(page, "#timeline [aria-current=true]"), ["generator manual"]);
+  await saveScreenshot(page, "search-hit");
 });

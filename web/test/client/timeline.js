@@ -123,16 +123,25 @@ test("after a heal the page points to a late message, and lists and labels 1,200
   const bulkPage = await pages.openRoom(neighbor, "Bulk");
   await clickButton(bulkPage, "Late");
   await bulkPage.getByText("Nothing has arrived late").waitFor();
+  await clickButton(page, "All rooms");
+  await page.getByText("1 of 2 servers cut off").waitFor();
+  await saveScreenshot(page, "split-badge");
   await lateDelay;
   pages.cluster.runCommand("heal");
 
   await waitForBadge(page, "1");
+  await page.locator("#room-list").getByText("1 late").waitFor();
+  await page.getByText("cut off").waitFor({ state: "detached" });
+  await selectRoom(page, "Single");
+  await page.locator("#tabs").getByTitle("1 late").waitFor();
+  await saveScreenshot(page, "late-badge");
   await page.getByText("↑ 1 unread message").click();
   await waitUntilOnScreen(page, "The bridge is down.");
   await findMessage(page, "bridge")
     .getByText(/Arrived .* late/)
     .waitFor();
   await waitForBadge(page, "");
+  assert.equal(await page.locator("#tabs .count").count(), 0);
 
   await bulkPage.getByText("report 1200.").waitFor();
   bulkPage.link.setUp(false);

@@ -1,8 +1,9 @@
 /** @import { TextKey } from "../text/translate.js" */
-import { InputError } from "./actions.js";
+
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { toText } from "./events.js";
 import { deleteAllFiles } from "./file-storage.js";
+import { InputError } from "./input-error.js";
 import { deleteValues, endSession, ownUserId, startSession } from "./storage.js";
 
 const TOKEN_STAGE = "m.login.registration_token";

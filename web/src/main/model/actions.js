@@ -1,22 +1,14 @@
 /** @import { Room } from "./room.js" */
-/** @import { TextKey } from "../text/translate.js" */
 import { callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { getServerName, MEMBER_TYPE, MESSAGE_TYPES, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { InputError } from "./input-error.js";
+import { ADMINISTRATOR_LEVEL } from "./room-state.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
 
 /** @type {Map<string, string>} the transaction ID of each unconfirmed creation of a room, by its options as JSON */
 const creationIdsByOptions = new Map();
 const ACTIVITY_FILTER = JSON.stringify({ types: [MEMBER_TYPE, ...MESSAGE_TYPES] });
-
-/** An error in what the user typed. */
-export class InputError extends Error {
-  /** @param {TextKey} textKey */
-  constructor(textKey) {
-    super(textKey);
-    this.textKey = textKey;
-  }
-}
 
 /** Returns the other users that the loaded members of the user's rooms name. */
 export function listKnownUserIds() {
@@ -40,9 +32,16 @@ function parseAddress(sigil, text) {
   return { localPart: match[1], serverName, address: `${sigil}${match[1]}:${serverName}` };
 }
 
-/** @param {string} text */
-export function parseUserId(text) {
-  return parseAddress("@", text.toLowerCase()).address;
+/**
+ * Returns the user ID that `text` names. A name without a server must be that of an account on the user's own.
+ * @param {string} text
+ */
+export async function resolveUserId(text) {
+  const { localPart, address } = parseAddress("@", text.toLowerCase());
+  if (text.includes(":")) return address;
+  if (/^[\w.=/+-]+$/.test(localPart) && (await fetchOptional(encodePath`/profile/${address}`))) return address;
+  const example = listKnownUserIds().find((userId) => userId.startsWith(`@${localPart}:`)) ?? "@name:server";
+  throw new InputError("missingServerName", { name: localPart, example });
 }
 
 /**
@@ -127,7 +126,7 @@ export async function forgetRoom(room) {
   });
   for (const message of store.outbox.listMessages(room)) store.outbox.removeMessage(message);
   for (const upload of store.uploads.listUploads(room.id)) store.uploads.removeUpload(upload);
-  room.setDraft("");
+  room.setDraft("", null);
   store.removeRoom(room.id);
 }
 
@@ -161,13 +160,14 @@ export async function inviteUser(room, userId) {
 /**
  * @param {Room} room
  * @param {string} userId
- * @param {boolean} isModerator
+ * @param {"administrator" | "moderator" | "member"} role
  */
-export async function setModerator(room, userId, isModerator) {
+export async function setRole(room, userId, role) {
   const path = encodePath`/rooms/${room.id}/state/${POWER_TYPE}`;
   // The page's copy may lack a change that was made a moment ago, and writing it back would undo that change.
   const levels = await callApi("GET", path);
-  const level = isModerator ? Math.max(levels.ban ?? 50, levels.kick ?? 50, levels.redact ?? 50) : undefined;
+  const moderator = Math.max(levels.ban ?? 50, levels.kick ?? 50, levels.redact ?? 50);
+  const level = { administrator: Math.max(ADMINISTRATOR_LEVEL, moderator), moderator, member: undefined }[role];
   await callApi("PUT", path, { ...levels, users: { ...levels.users, [userId]: level } });
 }
 

@@ -1,4 +1,4 @@
-import { MEMBER_TYPE, POWER_TYPE, SEAL_TYPE } from "./events.js";
+import { ENCRYPTION_TYPE, MEMBER_TYPE, POWER_TYPE, REACTION_TYPE, SEAL_TYPE } from "./events.js";
 import { Room } from "./room.js";
 import { listValues, ownUserId, writeValue } from "./storage.js";
 import { TOMBSTONE_TYPE } from "./upgrades.js";
@@ -10,6 +10,7 @@ const STATE_TYPES = [
   "m.room.name",
   "m.room.topic",
   "m.room.canonical_alias",
+  ENCRYPTION_TYPE,
   POWER_TYPE,
   SEAL_TYPE,
   TOMBSTONE_TYPE,
@@ -36,6 +37,7 @@ export function saveRoom(room) {
     timeline,
     unreadCount: room.unread.count,
     lastArrival: room.unread.lastArrival,
+    reactions: [...room.reactions.listsByTargetId],
     arrivalTimes: [...room.late.arrivalTimesById],
     latePage: room.late.pageTokens.length === 0 ? room.late.page : undefined,
   });
@@ -57,9 +59,12 @@ export function loadRooms() {
       room.memberBeforeInvite = entry.memberBeforeInvite;
       room.state.applyEvents(entry.state);
       Object.assign(room.timeline, entry.timeline);
+      // Earlier releases cached reactions as rows.
+      room.timeline.events = room.timeline.events.filter((event) => event.type !== REACTION_TYPE);
       room.unread.count = entry.unreadCount;
       room.unread.lastArrival = entry.lastArrival;
       room.late.arrivalTimesById = new Map(entry.arrivalTimes);
+      room.reactions.listsByTargetId = new Map(entry.reactions);
       room.late.page = entry.latePage;
       return room;
     });

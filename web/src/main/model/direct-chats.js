@@ -59,11 +59,11 @@ export function findDirectInviter(room) {
 }
 
 /**
- * Returns the other user of an unnamed, private room of two that no upgrade has replaced.
+ * Returns the other user of an unnamed, private, unencrypted room of two that no upgrade has replaced.
  * @param {Room} room
  */
 function findPartner(room) {
-  if (getSuccessorId(room)) return undefined;
+  if (getSuccessorId(room) || room.state.isEncrypted()) return undefined;
   const hasTwoUsers = room.section === "join" && room.joinedCount + room.invitedCount === 2;
   const [userId] = room.heroIds;
   return hasTwoUsers && !room.getExplicitName() && room.state.isPrivate() && wasCreatedForTwo(room, userId)

@@ -1,7 +1,8 @@
 /** @import { Room } from "./room.js" */
-import { InputError, openWhenJoined, requestRoomCreation } from "./actions.js";
+import { openWhenJoined, requestRoomCreation } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { findDirectInviter } from "./direct-chats.js";
+import { InputError } from "./input-error.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId } from "./storage.js";
 import { store } from "./store.js";
@@ -72,8 +73,8 @@ function createDirectRoom(userId) {
 }
 
 /**
- * Returns whether the user is joined, `userId` is joined or invited, and nobody else can read the room. It asks the
- * server, because the page loads members lazily.
+ * Returns whether the user is joined, `userId` is joined or invited, nobody else can read the room, and this page can
+ * write to it. It asks the server, because the page loads members lazily.
  * @param {string} roomId
  * @param {string} userId
  */
@@ -84,6 +85,7 @@ async function isPrivateWith(roomId, userId) {
   } catch (error) {
     if (requireApiError(error).isTemporary()) throw error;
   }
+  if (state.isEncrypted()) return false;
   const userIds = state.listUserIds("join", "invite");
   return (
     state.getMembership(ownUserId) === "join" && userIds.length === 2 && userIds.includes(userId) && state.isPrivate()

@@ -25,7 +25,7 @@ export function toMediaUri(value) {
 }
 
 /**
- * Returns a thumbnail that the server has rendered, so that the browser never decodes another user's image by itself.
+ * Returns a thumbnail that the server has rendered, so that the browser decodes another user's image only on request.
  * @param {string} uri
  * @param {AbortSignal} signal
  * @param {() => void} handleDelay called whenever the file has not arrived yet

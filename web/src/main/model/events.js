@@ -14,12 +14,15 @@ export const MEMBER_TYPE = "m.room.member";
 export const POWER_TYPE = "m.room.power_levels";
 export const SEAL_TYPE = "org.dunmore.weft.seal";
 export const REACTION_TYPE = "m.reaction";
+export const ENCRYPTED_TYPE = "m.room.encrypted";
+export const ENCRYPTION_TYPE = "m.room.encryption";
+/** The property of the content of this page's messages that holds their transaction ID. */
+export const TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
 /** The types that count as unread. */
-export const MESSAGE_TYPES = ["m.room.message", "m.room.encrypted"];
+export const MESSAGE_TYPES = ["m.room.message", ENCRYPTED_TYPE];
 /** The types that other clients show as part of the conversation. Each has a row, at least with a placeholder. */
 export const CONVERSATION_TYPES = [
   ...MESSAGE_TYPES,
-  REACTION_TYPE,
   "m.sticker",
   "m.call.invite",
   "m.poll.start",

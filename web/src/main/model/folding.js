@@ -21,14 +21,29 @@ const ETHIOPIC_ROW_VARIANTS = new Map([
  * @returns {(name: string) => boolean}
  */
 export function createNameFilter(query) {
-  const words = foldText(query)
-    .split(/(?:\s|(?![@:._'-])\p{P}|[.:'](?!\S))+/u)
-    .filter(Boolean);
+  const words = splitQuery(query);
   return (name) => words.every((word) => foldText(name).includes(word));
 }
 
+/**
+ * Like `createNameFilter`, but one word of `query` suffices.
+ * @param {string} query
+ * @returns {(text: string) => boolean}
+ */
+export function createWordFilter(query) {
+  const words = splitQuery(query);
+  return (text) => words.some((word) => foldText(text).includes(word));
+}
+
+/** @param {string} query */
+function splitQuery(query) {
+  return foldText(query)
+    .split(/(?:\s|(?![@:._'-])\p{P}|[.:'](?!\S))+/u)
+    .filter(Boolean);
+}
+
 /** @param {string} text */
-function foldText(text) {
+export function foldText(text) {
   const letters = text.normalize("NFKD").replace(IGNORED_CHARACTERS, "").toLowerCase().toUpperCase();
   return letters.replace(/\P{ASCII}/gu, foldLetter).toLowerCase();
 }

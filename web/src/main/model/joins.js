@@ -1,7 +1,7 @@
-/** @import { ApiError } from "./api.js" */
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath, requireApiError, sleepMillis } from "./api.js";
 import { notifyChange } from "./changes.js";
+import { explainJoinFailure } from "./join-errors.js";
 import { listValues, writeValue } from "./storage.js";
 import { RETRY_MILLIS } from "./task.js";
 
@@ -26,7 +26,8 @@ const PROGRESS_INTERVAL_MILLIS = 2000;
  * @property {number} startMillis
  * @property {{roomId: string, deadlineMillis: number}} [confirmation]
  * @property {JoinProgress} [progress]
- * @property {ApiError} [failure]
+ * @property {Error} [failure]
+ * @property {string} [suggestedAlias] an existing alias that resembles `address`
  * @property {boolean} [isRemoved]
  * @property {boolean} [isUnreachable] whether the last attempt reached no server of the room
  */
@@ -128,7 +129,7 @@ export class Joins {
         if (entry.isUnreachable || (failure.isTemporary() && ![401, 500, 502, 507].includes(failure.status))) {
           await sleepMillis(failure.body.retry_after_ms ?? RETRY_MILLIS);
         } else {
-          entry.failure = failure;
+          Object.assign(entry, await explainJoinFailure(address, failure));
           writeValue("accepted", address, null);
         }
       }

@@ -1,15 +1,17 @@
+/** @import { DraftRelation } from "./draft-relation.js" */
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { Room } from "./room.js" */
-import { callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
+import { ApiError, callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { getArrivalIndex } from "./events.js";
+import { createTextContent } from "./draft-relation.js";
+import { getArrivalIndex, REACTION_TYPE, TRANSACTION_ID_PROPERTY } from "./events.js";
 import { listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
 
 const OWN_MESSAGES_FILTER = JSON.stringify({ types: ["m.room.message"], senders: [ownUserId] });
 const CHECK_INTERVAL_MILLIS = 1000;
-/** The property of a message's content that holds its transaction ID. */
-const ID_PROPERTY = "org.dunmore.weft.transaction_id";
+/** The error code with which the page itself refuses to send plaintext to an encrypted room. */
+export const ENCRYPTED_ROOM_CODE = "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM";
 
 /**
  * @typedef {object} Attempt
@@ -20,7 +22,9 @@ const ID_PROPERTY = "org.dunmore.weft.transaction_id";
  * @property {string} transactionId
  * @property {string} roomId
  * @property {string} text
- * @property {MatrixEvent["content"]} [attachment] the whole content of a message with a file
+ * @property {MatrixEvent["content"]} [attachment] the whole content of a message with a file or a location
+ * @property {DraftRelation | null} [relation]
+ * @property {string} [reactionTargetId] set for a reaction, whose key is `text`
  * @property {Attempt} [firstAttempt]
  * @property {{status: number, body: Record<string, any>}} [failure] the response to the last attempt
  * @property {boolean} [isRefused] whether the server refused it permanently
@@ -48,11 +52,11 @@ export class Outbox {
   /**
    * @param {string} roomId
    * @param {string} text
-   * @param {MatrixEvent["content"]} [attachment]
+   * @param {Pick<OutgoingMessage, "attachment" | "relation" | "reactionTargetId">} details
    */
-  addMessage(roomId, text, attachment, transactionId = createTransactionId()) {
+  addMessage(roomId, text, details, transactionId = createTransactionId()) {
     // One key for each message, so that two tabs cannot overwrite each other's messages.
-    writeValue("outbox", transactionId, { transactionId, roomId, text, attachment });
+    writeValue("outbox", transactionId, { transactionId, roomId, text, ...details });
     this.#readMessages();
   }
 
@@ -71,14 +75,14 @@ export class Outbox {
   }
 
   /**
-   * Queues each message that an upgraded room has refused for its replacement.
+   * Queues each message that an upgraded room has refused for its replacement, unless it changes an old message.
    * @param {(room: Room) => Room | undefined} findSuccessor
    */
   redirectRefusedMessages(findSuccessor) {
     for (const message of this.messages.filter(({ failure }) => failure?.status === 403)) {
       const room = this.#rooms.get(message.roomId);
       const roomId = room && findSuccessor(room)?.id;
-      if (roomId)
+      if (roomId && !message.reactionTargetId && !message.relation?.edit)
         this.#updateMessage(message, { roomId, failure: undefined, isRefused: false, firstAttempt: undefined });
     }
   }
@@ -107,16 +111,17 @@ export class Outbox {
 
   /** @param {OutgoingMessage} message */
   async #sendMessage(message) {
-    const { roomId, transactionId, text, firstAttempt } = message;
+    const { roomId, transactionId, reactionTargetId, firstAttempt } = message;
     if (!firstAttempt) {
       const arrivalIndex = this.#rooms.get(roomId)?.unread.lastArrival.index ?? Number.MAX_SAFE_INTEGER;
       this.#updateMessage(message, { firstAttempt: { deviceId: session?.device_id, arrivalIndex } });
     }
     try {
-      const path = encodePath`/rooms/${roomId}/send/m.room.message/${transactionId}`;
+      if (this.#rooms.get(roomId)?.state.isEncrypted()) throw new ApiError(400, { errcode: ENCRYPTED_ROOM_CODE });
+      const path = encodePath`/rooms/${roomId}/send/${reactionTargetId ? REACTION_TYPE : "m.room.message"}/${transactionId}`;
       const content = {
-        ...(message.attachment ?? { msgtype: "m.text", body: text }),
-        [ID_PROPERTY]: transactionId,
+        ...createContent(message),
+        [TRANSACTION_ID_PROPERTY]: transactionId,
         // A queued message can reach the server after others that the user has not seen.
         "org.dunmore.weft.keeps_unread": true,
       };
@@ -124,6 +129,8 @@ export class Outbox {
       this.#updateMessage(message, { eventId, failure: undefined });
     } catch (error) {
       const failure = requireApiError(error);
+      // Another device or an earlier login has already sent this reaction.
+      if (failure.body.errcode === "M_DUPLICATE_ANNOTATION") return this.removeMessage(message);
       const isRefused = !failure.isTemporary();
       this.#updateMessage(message, { failure: { status: failure.status, body: failure.body }, isRefused });
       if (!isRefused) throw error;
@@ -142,7 +149,7 @@ export class Outbox {
         "GET",
         encodePath`/rooms/${roomId}/messages?dir=b&limit=20&filter=${OWN_MESSAGES_FILTER}&from=${token}`,
       );
-      const copy = page.chunk.find((event) => event.content[ID_PROPERTY] === transactionId);
+      const copy = page.chunk.find((event) => event.content[TRANSACTION_ID_PROPERTY] === transactionId);
       const hasEarlierArrival = page.chunk.some((event) => getArrivalIndex(event) <= firstAttempt.arrivalIndex);
       if (copy || hasEarlierArrival || !page.end) return copy?.event_id;
       token = page.end;
@@ -190,4 +197,10 @@ export class Outbox {
     if (this.messages.length === 0) this.#checksByTransactionId.clear();
     notifyChange();
   }
+}
+
+/** @param {OutgoingMessage} message */
+function createContent({ text, attachment, relation, reactionTargetId }) {
+  if (reactionTargetId) return { "m.relates_to": { rel_type: "m.annotation", event_id: reactionTargetId, key: text } };
+  return attachment ?? createTextContent(text, relation);
 }

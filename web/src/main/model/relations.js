@@ -1,11 +1,11 @@
 /** @import { MatrixEvent } from "./events.js" */
-import { applyRedactions, isRedacted, toText } from "./events.js";
+import { applyRedactions, isRedacted, TRANSACTION_ID_PROPERTY, toText } from "./events.js";
 
 /** The quotation with which older clients start the body of a reply. */
 const REPLY_FALLBACK = /^(?:> [^\n]*\n)+\n/;
 
 /**
- * Returns the ID of the event that `event` answers, edits or reacts to, or an empty string.
+ * Returns the ID of the event that `event` answers or edits, or an empty string.
  * @param {MatrixEvent} event
  */
 export function getTargetId(event) {
@@ -52,8 +52,9 @@ export function getCurrentContent(event) {
   const edit = isEdit(event) ? event : findLatestEdit(event);
   if (edit) return edit.content["m.new_content"];
   const { content } = event;
-  const isReply = content["m.relates_to"]?.["m.in_reply_to"];
-  return isReply ? { ...content, body: toText(content.body).replace(REPLY_FALLBACK, "") } : content;
+  // This page adds no quotation, so one in its own messages was typed.
+  const mayHaveFallback = content["m.relates_to"]?.["m.in_reply_to"] && !content[TRANSACTION_ID_PROPERTY];
+  return mayHaveFallback ? { ...content, body: toText(content.body).replace(REPLY_FALLBACK, "") } : content;
 }
 
 /**

@@ -1,7 +1,17 @@
 /** @import { MatrixEvent } from "./events.js" */
-import { applyRedactions, getSealKind, getServerName, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./events.js";
+import {
+  applyRedactions,
+  ENCRYPTION_TYPE,
+  getSealKind,
+  getServerName,
+  MEMBER_TYPE,
+  POWER_TYPE,
+  SEAL_TYPE,
+  toText,
+} from "./events.js";
 import { ownUserId } from "./storage.js";
 
+export const ADMINISTRATOR_LEVEL = 100;
 const MAX_NAME_LENGTH = 64;
 /** The types whose text the page shows, and a redaction removes. */
 const TEXT_TYPES = [MEMBER_TYPE, "m.room.name", "m.room.topic", "m.room.canonical_alias"];
@@ -88,6 +98,10 @@ export class RoomState {
     );
   }
 
+  isEncrypted() {
+    return this.getEvent(ENCRYPTION_TYPE) !== undefined;
+  }
+
   getAlias() {
     return toText(this.getContent("m.room.canonical_alias").alias);
   }
@@ -122,6 +136,14 @@ export class RoomState {
    */
   hasPower(userId, action) {
     return this.getPowerLevel(userId) >= this.getRequiredLevel(action);
+  }
+
+  /** @param {string} userId */
+  getRole(userId) {
+    const level = this.getPowerLevel(userId);
+    if (level === Infinity) return "creator";
+    if (!this.hasPower(userId, "ban")) return "member";
+    return level >= ADMINISTRATOR_LEVEL ? "administrator" : "moderator";
   }
 
   /** @param {string} type */

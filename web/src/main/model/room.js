@@ -1,3 +1,4 @@
+/** @import { DraftRelation } from "./draft-relation.js" */
 /** @import { MatrixEvent } from "./events.js" */
 import { callApi, encodePath } from "./api.js";
 import { notifyChange } from "./changes.js";
@@ -5,6 +6,7 @@ import { getArrivalIndex, MEMBER_TYPE, POWER_TYPE, SEAL_TYPE, toText } from "./e
 import { LateMessages } from "./late.js";
 import { ModerationHistory } from "./moderation.js";
 import { RoomNetwork } from "./network.js";
+import { Reactions } from "./reactions.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId, readValue, writeValue } from "./storage.js";
 import { RelationTargets } from "./targets.js";
@@ -33,10 +35,14 @@ export class Room {
   moderation = new ModerationHistory(this);
   /** @type {RelationTargets} */
   targets = new RelationTargets(this);
+  /** @type {Reactions} */
+  reactions = new Reactions(this);
   membersTask = new Task();
   /** Both counts are 0 until a sync has the room. */
   joinedCount = 0;
   invitedCount = 0;
+  /** The unread messages for which the user's push rules ask for an alert. */
+  notificationCount = 0;
   /** @type {string[]} the users after whom an unnamed room is named */
   heroIds = [];
   /** Increases whenever earlier events may have been hidden or revealed. */
@@ -58,6 +64,8 @@ export class Room {
     this.id = id;
     this.section = section;
     this.draftText = toText(readValue("draft", id));
+    /** @type {DraftRelation | null} */
+    this.draftRelation = readValue("draft", `${id} relation`);
   }
 
   getName() {
@@ -98,10 +106,21 @@ export class Room {
     return previousMembership === "ban" ? "unban" : "kick";
   }
 
+  hasDraft() {
+    return Boolean(this.draftText || this.draftRelation?.edit?.previousDraft);
+  }
+
+  /** Returns the draft, and the one that a running edit has replaced. */
+  getUnsentText() {
+    return [this.draftRelation?.edit?.previousDraft, this.draftText].filter(Boolean).join("\n");
+  }
+
   /** @param {string} text */
-  setDraft(text) {
+  setDraft(text, relation = this.draftRelation) {
     this.draftText = text;
+    this.draftRelation = relation;
     try {
+      writeValue("draft", `${this.id} relation`, relation);
       writeValue("draft", this.id, text || null);
     } catch {
       // The storage quota is exceeded. The draft stays in memory, and sending it reports the error.
@@ -129,14 +148,16 @@ export class Room {
     const stateEvents = (update.invite_state ?? update.state_after)?.events ?? [];
     /** @type {MatrixEvent[]} */
     const events = update.timeline?.events ?? [];
-    if (isFirstUpdate || update.timeline?.limited || stateEvents.some((event) => this.#canChangeHistory(event))) {
+    const followsGap = isFirstUpdate || update.timeline?.limited === true;
+    if (followsGap || stateEvents.some((event) => this.#canChangeHistory(event))) {
       this.historyRevision++;
       this.timeline.markStale();
       this.targets.markStale();
+      this.reactions.markStale();
       this.late.markStale();
       this.unread.markStale();
     }
-    this.membersTask.isStale ||= isFirstUpdate || update.timeline?.limited === true;
+    this.membersTask.isStale ||= followsGap;
     this.state.applyEvents(stateEvents);
     if (section === "leave") this.#applyDeparture(events, previousMember, isFirstUpdate);
     if (section !== "invite") this.memberBeforeInvite = undefined;
@@ -148,8 +169,10 @@ export class Room {
     this.invitedCount = update.summary?.["m.invited_member_count"] ?? this.invitedCount;
     this.timeline.addLiveEvents(events);
     this.targets.addLiveEvents(events);
+    this.reactions.addLiveEvents(events, followsGap);
     this.late.addLiveEvents(events);
     const counts = update.unread_notifications;
+    this.notificationCount = counts?.notification_count ?? this.notificationCount;
     this.unread.applySync(events, counts && counts.notification_count + (counts["org.dunmore.weft.notice_count"] ?? 0));
   }
 

@@ -9,7 +9,9 @@ import { DirectChats } from "./direct-chats.js";
 import { FileRequests } from "./file-requests.js";
 import { Joins } from "./joins.js";
 import { Outbox } from "./outbox.js";
+import { getTargetId } from "./relations.js";
 import { Room } from "./room.js";
+import { RoomBadges } from "./room-badges.js";
 import { SyncLoop } from "./sync.js";
 import { Upgrades } from "./upgrades.js";
 import { Uploads } from "./upload-queue.js";
@@ -25,6 +27,7 @@ class Store {
   uploads = new Uploads(this.outbox);
   joins = new Joins(this.rooms);
   directChats = new DirectChats(this.rooms, this.joins);
+  badges = new RoomBadges();
   fileRequests = new FileRequests();
   /** @type {Recording | undefined} */
   recording;
@@ -35,6 +38,8 @@ class Store {
   panel = "chat";
   /** @type {Search | undefined} the latest search of messages and people */
   search;
+  /** The message of the open room to which the user has jumped from a search result or a quotation. */
+  markedEventId = "";
   #selectedRoomId = location.hash.slice(1);
 
   startUpdates() {
@@ -80,6 +85,7 @@ class Store {
       previousRoom.unread.resetDivider();
       previousRoom.network.status = undefined;
     }
+    this.markedEventId = "";
     location.hash = this.#selectedRoomId = roomId;
     this.selectPanel("chat");
   }
@@ -90,6 +96,7 @@ class Store {
    */
   selectEvent(room, eventId) {
     this.selectRoom(room.id);
+    this.markedEventId = eventId;
     room.timeline.jumpToEvent(eventId);
   }
 
@@ -134,11 +141,14 @@ class Store {
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
+    if (!document.hidden && this.hasSynced && !this.sync.failure) this.badges.startRequest(room?.id);
     if (!room || document.hidden) return;
     room.isDirty = true;
     if (room.isFromCache || this.sync.failure?.status === 0) return;
     if (this.panel === "chat" || room.section !== "join") room.timeline.startRequests();
-    room.targets.startRequest(this.panel === "late" ? (room.late.page?.events ?? []) : room.timeline.events);
+    const shownEvents = this.panel === "late" ? (room.late.page?.events ?? []) : room.timeline.events;
+    room.targets.startRequest([...shownEvents.map(getTargetId), room.draftRelation?.eventId ?? ""]);
+    if (room.timeline.isCurrent()) room.reactions.startRequest();
     if (room.section !== "join") return room.moderation.startBanRequest();
     room.network.startRequests();
     if (this.panel === "chat") {
@@ -171,7 +181,7 @@ class Store {
     const unconfirmedRooms = this.#listUnconfirmedRooms();
     if (this.hasSynced && unconfirmedRooms.length === unconfirmedCount) {
       for (const room of unconfirmedRooms) {
-        if (room.isJoinCanceled || room.isMissing() || room.draftText || this.#hasUnsentMessages(room))
+        if (room.isJoinCanceled || room.isMissing() || room.hasDraft() || this.#hasUnsentMessages(room))
           room.section = "leave";
         else this.removeRoom(room.id);
       }

@@ -1,10 +1,10 @@
 /** @import { MatrixEvent } from "./events.js" */
 /** @import { Room } from "./room.js" */
 import { callApi, encodePath, requireApiError } from "./api.js";
-import { applyChanges, getTargetId, losesEdit } from "./relations.js";
+import { applyChanges, losesEdit } from "./relations.js";
 import { Task } from "./task.js";
 
-/** The events that the timeline's replies, edits and reactions refer to. Those outside its window are fetched. */
+/** The events that replies and edits refer to. Those outside the timeline's window are fetched. */
 export class RelationTargets {
   /** @type {Map<string, MatrixEvent | null>} null if the server does not show the event */
   #eventsById = new Map();
@@ -23,11 +23,10 @@ export class RelationTargets {
   }
 
   /**
-   * Returns the target of `event`: null if the user cannot read it, and undefined if there is none or it is not loaded.
-   * @param {MatrixEvent} event
+   * Returns null if the user cannot read the event, and undefined if it is not loaded or `targetId` is empty.
+   * @param {string} targetId
    */
-  findTarget(event) {
-    const targetId = getTargetId(event);
+  findTarget(targetId) {
     const { timeline } = this.#room;
     return targetId ? (timeline.events[timeline.findIndex(targetId)] ?? this.#eventsById.get(targetId)) : undefined;
   }
@@ -42,15 +41,14 @@ export class RelationTargets {
     }
   }
 
-  /** @param {MatrixEvent[]} shownEvents the events whose targets are needed, the most urgent last */
-  startRequest(shownEvents) {
-    const usedIds = new Set(shownEvents.map(getTargetId));
+  /** @param {string[]} targetIds the events that are needed, the most urgent last; empty strings are ignored */
+  startRequest(targetIds) {
+    const usedIds = new Set(targetIds);
     const eventsById = this.#eventsById;
     for (const eventId of eventsById.keys()) if (!usedIds.has(eventId)) eventsById.delete(eventId);
-    const child = shownEvents.findLast((event) => getTargetId(event) && this.findTarget(event) === undefined);
-    if (!child) return;
+    const targetId = targetIds.findLast((eventId) => eventId && this.findTarget(eventId) === undefined);
+    if (!targetId) return;
     this.#task.startIfDue(async () => {
-      const targetId = getTargetId(child);
       this.#concurrentEvents = [];
       try {
         eventsById.set(targetId, await callApi("GET", encodePath`/rooms/${this.#room.id}/event/${targetId}`));

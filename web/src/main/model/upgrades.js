@@ -47,8 +47,8 @@ export class Upgrades {
     const isNew = this.#watchedRoom === openRoom;
     this.#watchedRoom = successor ? undefined : openRoom;
     if (!successor || !isNew) return undefined;
-    successor.setDraft([successor.draftText, openRoom.draftText].filter(Boolean).join("\n"));
-    openRoom.setDraft("");
+    successor.setDraft([successor.draftText, openRoom.getUnsentText()].filter(Boolean).join("\n"));
+    openRoom.setDraft("", null);
     return successor;
   }
 }

@@ -101,7 +101,7 @@ export class Uploads {
     try {
       const content = await upload.createContent(await getFile());
       upload.controller.signal.throwIfAborted();
-      this.#outbox.addMessage(upload.roomId, content.body, content, upload.id);
+      this.#outbox.addMessage(upload.roomId, content.body, { attachment: content }, upload.id);
       this.removeUpload(upload);
     } catch (error) {
       upload.error = error;

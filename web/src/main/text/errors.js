@@ -1,7 +1,9 @@
 /** @import { TextKey } from "./translate.js" */
-import { InputError } from "../model/actions.js";
+
 import { ApiError } from "../model/api.js";
 import { LostFileError } from "../model/file-storage.js";
+import { InputError } from "../model/input-error.js";
+import { ENCRYPTED_ROOM_CODE } from "../model/outbox.js";
 import { PhotoFormatError } from "../model/photos.js";
 import { getText } from "./translate.js";
 
@@ -12,6 +14,7 @@ const KEYS_BY_ERROR_CODE = {
   M_TOO_LARGE: "tooLarge",
   M_USER_IN_USE: "userNameInUse",
   M_WEAK_PASSWORD: "passwordTooShort",
+  [ENCRYPTED_ROOM_CODE]: "roomEncrypted",
 };
 
 /** @type {Record<number, TextKey | undefined>} */
@@ -41,5 +44,8 @@ export function describeError(error) {
   if (error instanceof LostFileError) key = "fileLost";
   if (error instanceof DOMException && error.name === "QuotaExceededError") key = "deviceFull";
   if (error instanceof ApiError) key = KEYS_BY_ERROR_CODE[error.body.errcode] ?? KEYS_BY_STATUS[error.status] ?? key;
-  return { summary: getText(key), detail: GENERAL_KEYS.includes(key) && error instanceof Error ? error.message : "" };
+  return {
+    summary: getText(key, error instanceof InputError ? error.parameters : {}),
+    detail: GENERAL_KEYS.includes(key) && error instanceof Error ? error.message : "",
+  };
 }

@@ -28,6 +28,17 @@ export const FRENCH = {
   newPassword: "Nouveau mot de passe",
   changePassword: "Changer le mot de passe",
   passwordChanged: "Votre mot de passe est changé et vos autres appareils sont déconnectés.",
+  alerts: "Alertes",
+  alertsHint:
+    "Cette page vous alerte tant qu’elle est ouverte en arrière-plan. Un téléphone peut la suspendre pour économiser sa batterie ; les alertes cessent alors.",
+  enableNotifications: "Activer les notifications",
+  notificationsOn: "Les notifications sont activées.",
+  notificationsBlocked:
+    "Les notifications sont bloquées. Autorisez-les pour cette page dans les réglages du navigateur.",
+  notificationsUnsupported:
+    "Les notifications nécessitent HTTPS et un navigateur compatible. Le son et le compteur dans le titre de l’onglet fonctionnent quand même.",
+  enableSound: "Activer le son",
+  disableSound: "Couper le son",
   confirmLogout: "Se déconnecter et supprimer vos brouillons et vos messages non envoyés ?",
   sessionExpired: "Votre session a pris fin. Reconnectez-vous ; vos messages non envoyés sont conservés.",
   loggedOutLocally:
@@ -116,6 +127,24 @@ export const FRENCH = {
   pollEnded: "A demandé la fin du sondage",
   messageRemoved: "Message supprimé",
   messageUnsupported: "Cette page ne peut pas afficher ce message",
+  messageEncrypted: "Ce message est chiffré. Lisez-le dans une application Matrix qui gère le chiffrement.",
+  roomEncrypted:
+    "Ce salon est chiffré. Cette page ne peut ni lire ni envoyer ses messages. Utilisez une application Matrix qui gère le chiffrement.",
+  reply: "Répondre",
+  replying: "Réponse à",
+  editing: "Modification de",
+  react: "Réagir",
+  shareLocation: "Partager une position",
+  useOwnPosition: "Utiliser ma position",
+  coordinates: "Latitude, longitude",
+  locationDescription: "Description (facultative)",
+  accuracy: "Précision : {count} m",
+  invalidCoordinates: "Saisissez la latitude puis la longitude en degrés décimaux, par exemple 9.0301, 38.7402.",
+  positionDenied:
+    "Cette page n’a pas accès à votre position. Autorisez-la dans les réglages du navigateur, ou saisissez les coordonnées.",
+  noPosition: "Cet appareil n’a pas trouvé sa position. Réessayez à l’extérieur, ou saisissez les coordonnées.",
+  positionNeedsHttps:
+    "Sans HTTPS, cette page ne peut pas lire votre position. Copiez les coordonnées depuis une application de carte ou de GPS.",
   startOfHistory: "Aucun message plus ancien.",
   moreNeedsConnection: "La suite nécessite une connexion.",
   newMessages: "Nouveaux messages",
@@ -156,6 +185,8 @@ export const FRENCH = {
     "Ce serveur a perdu des données récentes et les récupère auprès des autres serveurs. Des messages peuvent manquer.",
   catchingUp: "Rattrapage des événements : {received} sur {total}",
   late: "En retard",
+  splitBadge: "Serveurs coupés : {unreachable} sur {count}",
+  lateBadge: "{count} en retard",
   lateHeading: "Messages arrivés en retard",
   nothingLate: "Rien n’est arrivé en retard depuis votre entrée.",
   latestFirst: "Dernière arrivée en premier.",
@@ -172,6 +203,8 @@ export const FRENCH = {
   invite: "Inviter",
   confirmDisclosingInvite:
     "Inviter {target} ? Cette personne pourra lire tous les messages antérieurs de cette discussion.",
+  labelCreator: "créateur",
+  labelAdministrator: "administrateur",
   labelModerator: "modérateur",
   labelInvited: "invité",
   inviteSending: "invitation pas encore livrée",
@@ -188,6 +221,10 @@ export const FRENCH = {
   promote: "Nommer modérateur",
   confirmPromote:
     "Nommer {target} modérateur de {room} ? Seule une personne de rang supérieur pourra lui retirer ce rôle.",
+  appointAdministrator: "Nommer administrateur",
+  confirmAdministrator:
+    "Nommer {target} administrateur de {room} ? Cette personne pourra modérer et en nommer d’autres, même si son serveur est isolé. Seul un créateur du salon pourra lui retirer ce rôle.",
+  confirmDemoteAdministrator: "Retirer à {target} les rôles d’administrateur et de modérateur dans {room} ?",
   demote: "Retirer le rôle",
   confirmDemote: "Retirer à {target} le rôle de modérateur dans {room} ?",
   withdrawInvite: "Retirer l’invitation",
@@ -248,6 +285,13 @@ export const FRENCH = {
   invalidUserName:
     "Un nom d’utilisateur ne contient que les lettres de a à z, des chiffres, des points et des tirets, sans espaces.",
   invalidUserId: "Saisissez l’adresse de la personne sous la forme @nom:serveur.",
+  missingServerName:
+    "Votre serveur n’a pas de compte nommé {name}. Pour une personne d’un autre serveur, saisissez l’adresse complète, par exemple {example}.",
+  joinBanned: "Vous êtes banni de ce salon. Demandez à l’un de ses modérateurs de lever le bannissement.",
+  joinForbidden: "Ce salon est privé, ou vous en êtes banni. Demandez à l’un de ses modérateurs de vous inviter.",
+  aliasHasOtherCase: "Les majuscules comptent dans une adresse. Vouliez-vous dire {alias} ?",
+  aliasNotFound:
+    "Rien n’a été trouvé à cette adresse. Vérifiez l’orthographe et les majuscules, ajoutez le serveur si ce n’est pas le vôtre (#nom:serveur), ou utilisez la recherche.",
   ownUserId: "C’est votre propre adresse.",
   alreadyMember: "Cette personne est déjà dans le salon.",
   inviteeIsBanned: "Cette personne est bannie du salon. Un modérateur doit d’abord lever son bannissement.",
@@ -260,14 +304,22 @@ export const FRENCH = {
   attachFile: "Joindre une photo ou un fichier",
   download: "Télécharger",
   fileLost: "Cet appareil n’a plus le fichier. Joignez-le à nouveau.",
-  fileTooLarge: "Ce fichier est trop volumineux. La limite est de {size}.",
-  fileTooLargeToFetch: "Ce fichier dépasse la taille que votre serveur accepte.",
+  fileTooLarge:
+    "Ce fichier est trop volumineux. La limite est de {size}. Envoyez une copie plus petite, ou découpez-le en plusieurs parties.",
+  fileTooLargeToSend:
+    "Ce fichier est trop volumineux pour votre serveur. Envoyez une copie plus petite, ou découpez-le en plusieurs parties.",
+  fileTooLargeToFetch:
+    "Ce fichier dépasse la taille que votre serveur accepte. Demandez une copie plus petite à son expéditeur.",
   fileWillCome: "Ce fichier n’est pas encore là. Il arrivera dès que la connexion le permettra.",
   loadingFile: "Chargement du fichier…",
   noMicrophone: "Le microphone n’est pas disponible.",
   noPreview: "Aucun aperçu",
   photoUnreadable:
     "Ce navigateur ne peut pas lire cette photo, ni donc en retirer la position. Envoyez une copie JPEG, ou l’original dans un fichier ZIP.",
+  viewPhoto: "Afficher",
+  zoomPhoto: "Taille réelle",
+  fitPhoto: "Ajuster à l’écran",
+  photoNotShown: "Ce navigateur ne peut pas afficher cette photo. Fermez cette vue et téléchargez-la.",
   play: "Lire",
   quotaExceeded:
     "Il n’y a plus de place pour vos fichiers. Supprimez-en d’anciens, ou contactez le responsable du serveur.",

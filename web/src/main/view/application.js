@@ -3,6 +3,7 @@ import { store } from "../model/store.js";
 import { describeError } from "../text/errors.js";
 import { getText } from "../text/translate.js";
 import { AccountSettings } from "./account.js";
+import { AlertSettings } from "./alerts.js";
 import { Disclosure, LanguageSelector } from "./controls.js";
 import { renderOpenDialog } from "./dialog.js";
 import { Fragment, h } from "./preact.js";
@@ -36,6 +37,7 @@ export function Application() {
         h(Disclosure, { label: "joinRoom" }, h(RoomFinder, null)),
         h(Disclosure, { label: "messagePerson" }, h(DirectMessageForm, null)),
         h(Disclosure, { label: "createRoom" }, h(CreateRoomForm, null)),
+        h(Disclosure, { label: "alerts" }, h(AlertSettings, null)),
         h(Disclosure, { label: "account" }, h(AccountSettings, null)),
         h(LanguageSelector, null),
       ),

@@ -1,12 +1,14 @@
 /** @import { MatrixEvent } from "../model/events.js" */
 /** @import { FileRequest } from "../model/file-requests.js" */
-import { ApiError } from "../model/api.js";
 import { fetchThumbnail, toMediaUri } from "../model/downloads.js";
 import { toText } from "../model/events.js";
 import { store } from "../model/store.js";
 import { formatByteCount, formatDuration, getText } from "../text/translate.js";
-import { Button, ErrorText } from "./controls.js";
-import { h, useEffect, useRef, useState } from "./preact.js";
+import { Button } from "./controls.js";
+import { renderFileError, renderProgress } from "./file-status.js";
+import { showPhoto } from "./photo.js";
+import { h, useEffect, useState } from "./preact.js";
+import { useVisibility } from "./visibility.js";
 
 /** An image without a thumbnail of its own crosses the servers' links whole, so a larger one gets no preview. */
 const MAX_PREVIEW_SOURCE_BYTES = 1_000_000;
@@ -69,10 +71,11 @@ export function Attachment({ eventId, content, request }) {
     setRequestedHere(true);
     void store.fileRequests.startRequest(eventId, uri, playerTag ? undefined : name);
   };
+  const openPhoto = content.msgtype === "m.image" ? () => showPhoto(eventId, uri, name) : undefined;
   return h(
     "div",
     { class: "attachment" },
-    previewUri && h(Preview, { uri: previewUri, name }),
+    previewUri && h(Preview, { uri: previewUri, name, openPhoto }),
     h("p", { class: "text", dir: "auto" }, content["org.matrix.msc3245.voice"] ? getText("voiceNote") : name),
     url && playerTag && h(playerTag, { src: url, controls: true, autoplay: isRequestedHere }),
     h(
@@ -81,6 +84,7 @@ export function Attachment({ eventId, content, request }) {
       Number.isFinite(duration) && h("bdi", { class: "detail" }, formatDuration(duration)),
       Number.isFinite(size) && h("bdi", { class: "detail" }, formatByteCount(size)),
       request && !url && !error && renderProgress(isDelayed),
+      openPhoto && h(Button, { label: "viewPhoto", action: openPhoto }),
       url
         ? h("a", { href: url, download: name }, getText("download"))
         : h(Button, {
@@ -88,30 +92,19 @@ export function Attachment({ eventId, content, request }) {
             action: request ? () => store.fileRequests.removeRequest(eventId) : startRequest,
           }),
     ),
-    error instanceof ApiError && error.status === 413
-      ? h("p", { class: "note error", role: "alert" }, getText("fileTooLargeToFetch"))
-      : h(ErrorText, { error }),
+    renderFileError(error),
   );
 }
 
 /**
  * Has a fixed size, so that the image's arrival does not move the timeline.
- * @param {{uri: string, name: string}} props
+ * @param {{uri: string, name: string, openPhoto: (() => void) | undefined}} props
  */
-function Preview({ uri, name }) {
-  const element = useRef(/** @type {HTMLDivElement | null} */ (null));
-  const [isVisible, setVisible] = useState(false);
+function Preview({ uri, name, openPhoto }) {
+  const { reference, isVisible } = useVisibility();
   const { url, isDelayed, error } = useThumbnail(isVisible ? uri : "");
-  useEffect(() => {
-    const observer = new IntersectionObserver((entries) => setVisible(entries[entries.length - 1].isIntersecting));
-    if (element.current) observer.observe(element.current);
-    return () => observer.disconnect();
-  }, []);
   const placeholder = error ? h("span", { class: "detail" }, getText("noPreview")) : renderProgress(isDelayed);
-  return h("div", { ref: element, class: "preview" }, url ? h("img", { src: url, alt: name }) : placeholder);
-}
-
-/** @param {boolean | undefined} isDelayed */
-function renderProgress(isDelayed) {
-  return h("span", { class: "detail" }, getText(isDelayed ? "fileWillCome" : "loadingFile"));
+  const image = h("img", { src: url, alt: name });
+  const content = openPhoto ? h("button", { type: "button", class: "photo-button", onClick: openPhoto }, image) : image;
+  return h("div", { ref: reference, class: "preview" }, url ? content : placeholder);
 }

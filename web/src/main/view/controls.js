@@ -5,7 +5,7 @@ import { getText, LANGUAGES, language, selectLanguage } from "../text/translate.
 import { Fragment, h, useState } from "./preact.js";
 
 /** Tracks an action that the user started, so that its control can show its progress and its error. */
-function useAction() {
+export function useAction() {
   const [state, setState] = useState(/** @type {{isRunning?: boolean, error?: unknown, result?: unknown}} */ ({}));
   /** @param {() => unknown} action */
   const runAction = async (action) => {
@@ -43,6 +43,15 @@ export function Button({ label, action, class: className }) {
       getText(label),
     ),
     h(ErrorText, { error }),
+  );
+}
+
+/** @param {{label: TextKey, symbol: string, action: () => void}} props */
+export function SymbolButton({ label, symbol, action }) {
+  return h(
+    "button",
+    { type: "button", class: "symbol", "aria-label": getText(label), title: getText(label), onClick: action },
+    symbol,
   );
 }
 

@@ -1,9 +1,15 @@
+/** @import { ComponentChild } from "preact" */
 /** @import { TextKey } from "../text/translate.js" */
 import { notifyChange } from "../model/changes.js";
 import { Button, Field, Form } from "./controls.js";
 import { h, useLayoutEffect, useRef } from "./preact.js";
 
 /**
+ * @typedef {object} Dialog
+ * @property {(closeDialog: () => void) => ComponentChild} renderContent its element with the ID "question" is the title
+ * @property {TextKey} closeLabel
+ * @property {string} [className]
+ *
  * @typedef {object} Confirmation
  * @property {string} question names the target and the room on which `action` acts
  * @property {TextKey} label
@@ -12,43 +18,54 @@ import { h, useLayoutEffect, useRef } from "./preact.js";
  * @property {boolean} [asksReason]
  */
 
-/** @type {Confirmation | undefined} */
-let openConfirmation;
+/** @type {Dialog | undefined} */
+let openDialog;
 
-/** @param {Confirmation | undefined} confirmation undefined to close the dialog */
-export function showConfirmation(confirmation) {
-  openConfirmation = confirmation;
+/** @param {Dialog | undefined} dialog undefined to close the open one */
+export function showDialog(dialog) {
+  openDialog = dialog;
   notifyChange();
 }
 
-addEventListener("hashchange", () => showConfirmation(undefined));
+addEventListener("hashchange", () => showDialog(undefined));
 
-export function renderOpenDialog() {
-  return openConfirmation && h(Dialog, { key: openConfirmation.question, confirmation: openConfirmation });
+/** @param {Confirmation} confirmation */
+export function showConfirmation({ question, label, action, warning, asksReason }) {
+  showDialog({
+    closeLabel: "cancel",
+    renderContent: (closeDialog) => {
+      const warningText = typeof warning === "function" ? warning() : warning;
+      /** @param {Record<string, string>} fields */
+      const confirmAction = async ({ reason = "" }) => {
+        await action(reason);
+        closeDialog();
+      };
+      return h(
+        Form,
+        { label, action: confirmAction },
+        h("p", { id: "question" }, question),
+        warningText && h("p", { class: "note warning" }, warningText),
+        asksReason && h(Field, { label: "reason", name: "reason", autocapitalize: "sentences" }),
+      );
+    },
+  });
 }
 
-/** @param {{confirmation: Confirmation}} props */
-function Dialog({ confirmation }) {
-  const { question, label, action, asksReason } = confirmation;
-  const warning = typeof confirmation.warning === "function" ? confirmation.warning() : confirmation.warning;
-  const dialog = useRef(/** @type {HTMLDialogElement | null} */ (null));
-  useLayoutEffect(() => dialog.current?.showModal(), []);
-  const closeDialog = () => openConfirmation === confirmation && showConfirmation(undefined);
-  /** @param {Record<string, string>} fields */
-  const confirmAction = async ({ reason = "" }) => {
-    await action(reason);
-    closeDialog();
+export function renderOpenDialog() {
+  return openDialog && h(DialogView, { key: openDialog, dialog: openDialog });
+}
+
+/** @param {{dialog: Dialog}} props */
+function DialogView({ dialog }) {
+  const element = useRef(/** @type {HTMLDialogElement | null} */ (null));
+  useLayoutEffect(() => element.current?.showModal(), []);
+  const closeDialog = () => {
+    if (openDialog === dialog) showDialog(undefined);
   };
   return h(
     "dialog",
-    { ref: dialog, onClose: closeDialog, "aria-labelledby": "question" },
-    h(
-      Form,
-      { label, action: confirmAction },
-      h("p", { id: "question" }, question),
-      warning && h("p", { class: "note warning" }, warning),
-      asksReason && h(Field, { label: "reason", name: "reason", autocapitalize: "sentences" }),
-    ),
-    h(Button, { label: "cancel", action: closeDialog }),
+    { ref: element, class: dialog.className, onClose: closeDialog, "aria-labelledby": "question" },
+    dialog.renderContent(closeDialog),
+    h(Button, { label: dialog.closeLabel, action: closeDialog }),
   );
 }

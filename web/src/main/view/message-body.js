@@ -1,7 +1,8 @@
 /** @import { MatrixEvent } from "../model/events.js" */
 /** @import { FileRequest } from "../model/file-requests.js" */
 import { toMediaUri } from "../model/downloads.js";
-import { isRedacted, REACTION_TYPE, toText } from "../model/events.js";
+import { ENCRYPTED_TYPE, isRedacted, toText } from "../model/events.js";
+import { createWordFilter } from "../model/folding.js";
 import { findLatestEdit, getCurrentContent, isEdit } from "../model/relations.js";
 import { getText } from "../text/translate.js";
 import { Attachment, getFileName } from "./attachment.js";
@@ -16,6 +17,7 @@ const LINK = new RegExp(
 );
 
 const GEO_URI = /^geo:(-?\d{1,2}(?:\.\d{1,20})?),(-?\d{1,3}(?:\.\d{1,20})?)(?=$|[,;])/i;
+const GEO_ACCURACY = /;u=(\d{1,8}(?:\.\d+)?)(?=$|;)/i;
 /** The types whose content has a body, and may have a file. */
 const BODY_TYPES = ["m.room.message", "m.sticker"];
 /** Clients ignore the further answers of a poll. */
@@ -23,20 +25,24 @@ const MAX_ANSWER_COUNT = 20;
 
 /**
  * The content of a message. This module alone depends on the message's type.
- * @param {{event: MatrixEvent, fileRequest: FileRequest | undefined}} props
+ * @param {{event: MatrixEvent, fileRequest: FileRequest | undefined, searchTerm?: string}} props
  */
-export function MessageBody({ event, fileRequest }) {
+export function MessageBody({ event, fileRequest, searchTerm }) {
   const content = getCurrentContent(event);
-  const text = getPlainText(event);
   const hasFile = BODY_TYPES.includes(event.type) && toMediaUri(content.url);
   const [geoUri, latitude, longitude] =
     (content.msgtype === "m.location" && GEO_URI.exec(toText(content.geo_uri))) || [];
+  const coordinates = geoUri ? `${latitude}, ${longitude}` : "";
+  const accuracyMeters = Number(geoUri && GEO_ACCURACY.exec(content.geo_uri)?.[1]);
+  const body = getPlainText(event);
+  const text = geoUri && `\n${body}`.endsWith(`\n${coordinates}`) ? body.slice(0, -coordinates.length).trim() : body;
   if (!text && !hasFile && !geoUri) return h("p", { class: "removed" }, summarizeEvent(event));
   const answers = findPoll(event)?.answers;
   return [
     hasFile && h(Attachment, { eventId: event.event_id, content, request: fileRequest }),
-    text && !(hasFile && text === getFileName(content)) && h(LinkedText, { text }),
-    geoUri && h("a", { class: "location", href: geoUri, dir: "ltr" }, `${latitude}, ${longitude}`),
+    text && !(hasFile && text === getFileName(content)) && h(LinkedText, { text, searchTerm }),
+    geoUri && h("a", { class: "location", href: geoUri, dir: "ltr" }, coordinates),
+    accuracyMeters > 0 && h("p", { class: "detail" }, getText("accuracy", { count: Math.ceil(accuracyMeters) })),
     Array.isArray(answers) && [
       h(
         "ul",
@@ -54,12 +60,12 @@ export function MessageBody({ event, fileRequest }) {
  * @param {MatrixEvent} event
  */
 export function summarizeEvent(event) {
-  return getPlainText(event) || getText(isRedacted(event) ? "messageRemoved" : "messageUnsupported");
+  const placeholderKey = event.type === ENCRYPTED_TYPE ? "messageEncrypted" : "messageUnsupported";
+  return getPlainText(event) || getText(isRedacted(event) ? "messageRemoved" : placeholderKey);
 }
 
 /** @param {MatrixEvent} event */
 function getPlainText(event) {
-  if (event.type === REACTION_TYPE) return toText(event.content["m.relates_to"]?.key);
   if (event.type.endsWith(".poll.end") && !isRedacted(event)) return getText("pollEnded");
   return BODY_TYPES.includes(event.type)
     ? toText(getCurrentContent(event).body)
@@ -77,15 +83,27 @@ function getPollText(part) {
   return toText(part?.["org.matrix.msc1767.text"]) || toText(part?.["m.text"]) || toText(part?.["m.text"]?.[0]?.body);
 }
 
-/** @param {{text: string}} props */
-export function LinkedText({ text }) {
+/** @param {{text: string, searchTerm?: string}} props */
+export function LinkedText({ text, searchTerm }) {
   return h(
     "p",
     { class: "text", dir: "auto" },
     text
       .split(LINK)
       .map((part, index) =>
-        index % 2 === 0 ? part : h("a", { href: part, dir: "ltr", target: "_blank", rel: "noopener noreferrer" }, part),
+        index % 2 === 0
+          ? markMatches(part, searchTerm)
+          : h("a", { href: part, dir: "ltr", target: "_blank", rel: "noopener noreferrer" }, part),
       ),
   );
+}
+
+/**
+ * @param {string} text
+ * @param {string | undefined} searchTerm
+ */
+function markMatches(text, searchTerm) {
+  if (!searchTerm) return text;
+  const isMatch = createWordFilter(searchTerm);
+  return text.split(/(\s+)/).map((word) => (isMatch(word) ? h("mark", null, word) : word));
 }

@@ -1,20 +1,24 @@
 /** @import { MatrixEvent } from "../model/events.js" */
 /** @import { FileRequest } from "../model/file-requests.js" */
 /** @import { OutgoingMessage } from "../model/outbox.js" */
+/** @import { ReactionList } from "../model/reactions.js" */
 /** @import { Room } from "../model/room.js" */
 import { redactEvent } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
 import { toMediaUri } from "../model/downloads.js";
+import { isEditable, startEdit, startReply } from "../model/draft-relation.js";
 import { isRedacted } from "../model/events.js";
 import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
 import { ownUserId } from "../model/storage.js";
 import { store } from "../model/store.js";
+import { getSuccessorId } from "../model/upgrades.js";
 import { formatDuration, formatTime, getText } from "../text/translate.js";
 import { Button, ErrorText, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
 import { LinkedText, MessageBody } from "./message-body.js";
 import { h, memoizeComponent } from "./preact.js";
 import { Quotation } from "./quotation.js";
+import { ReactionBar, showReactionDialog } from "./reactions.js";
 import { getRoomTitle } from "./room-list.js";
 
 /**
@@ -25,11 +29,12 @@ import { getRoomTitle } from "./room-list.js";
  * @property {number} [serverCount]
  *
  * @typedef {object} References
- * @property {MatrixEvent | null | undefined} target the event that the message answers, edits or reacts to
+ * @property {MatrixEvent | null | undefined} target the event that the message answers or edits
  * @property {string} targetName the display name of that event's sender
  * @property {FileRequest | undefined} fileRequest
+ * @property {ReactionList | undefined} reactions
  *
- * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -41,7 +46,7 @@ const MemoizedMessage = memoizeComponent(Message);
  * @param {Delivery} delivery
  */
 export function renderMessage(room, event, delivery) {
-  const target = room.targets.findTarget(event);
+  const target = room.targets.findTarget(getTargetId(event));
   return h(MemoizedMessage, {
     key: event.event_id,
     room,
@@ -51,23 +56,31 @@ export function renderMessage(room, event, delivery) {
     targetName: target ? room.getDisplayName(target.sender) : "",
     fileRequest: store.fileRequests.requestsByEventId.get(event.event_id),
     canRedact: room.section === "join" && (event.sender === ownUserId || room.state.hasPower(ownUserId, "redact")),
+    canSend: room.section === "join" && !getSuccessorId(room) && !room.state.isEncrypted(),
+    reactions: room.reactions.listsByTargetId.get(event.event_id),
+    isMarked: event.event_id === store.markedEventId,
     dayOfMonth: new Date().getDate(),
     ...delivery,
   });
 }
 
 /** @param {MessageProps} props */
-function Message({ room, event, displayName, canRedact, arrivalTime, target, targetName, fileRequest, ...delivery }) {
+function Message(props) {
+  const { room, event, displayName, canRedact, canSend, arrivalTime, target, targetName, fileRequest, reactions } =
+    props;
   const isOwn = event.sender === ownUserId;
   const targetId = getTargetId(event);
   // The quotation has the latest text, whereas this edit may itself be obsolete, or belong to a removed message.
   const isQuotedEdit = target ? isValidEdit(event, target) : target === undefined && targetId && isEdit(event);
   return h(
     "li",
-    { class: isOwn ? "message own" : "message", "data-event-id": event.event_id },
+    { class: isOwn ? "message own" : "message", "data-event-id": event.event_id, "aria-current": props.isMarked },
     !isOwn && h("p", { class: "sender" }, h(UserName, { userId: event.sender, displayName })),
     targetId && h(Quotation, { target, displayName: targetName, showTarget: () => store.selectEvent(room, targetId) }),
     isQuotedEdit ? h("p", { class: "detail" }, getText("editedMessage")) : h(MessageBody, { event, fileRequest }),
+    reactions &&
+      !isRedacted(event) &&
+      h(ReactionBar, { room, targetId: event.event_id, list: reactions, canReact: canSend }),
     h(
       "footer",
       { class: "detail" },
@@ -80,8 +93,13 @@ function Message({ room, event, displayName, canRedact, arrivalTime, target, tar
         : null,
       event.unsigned?.["org.dunmore.weft.concurrent_with_ban"] && renderLabel("error", getText("concurrentWithBan")),
       !isRedacted(event) && [
-        renderHolders(event, delivery),
-        canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
+        renderHolders(event, props),
+        h(
+          "div",
+          { class: "message-actions" },
+          canSend && !isEdit(event) && renderResponseButtons(room, event),
+          canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
+        ),
       ],
     ),
   );
@@ -89,26 +107,59 @@ function Message({ room, event, displayName, canRedact, arrivalTime, target, tar
 
 /**
  * @param {Room} room
+ * @param {MatrixEvent} event
+ */
+function renderResponseButtons(room, event) {
+  /** @param {typeof startReply} startDraft */
+  const createAction = (startDraft) => () => {
+    startDraft(room, event);
+    store.selectPanel("chat");
+  };
+  const showReactions = () => {
+    // Reactions are loaded only for the timeline.
+    if (store.panel !== "chat") store.selectEvent(room, event.event_id);
+    showReactionDialog(room, event.event_id);
+  };
+  return [
+    h(Button, { label: "reply", action: createAction(startReply) }),
+    h(Button, { label: "react", action: showReactions }),
+    isEditable(event) && h(Button, { label: "edit", action: createAction(startEdit) }),
+  ];
+}
+
+/**
+ * @param {Room} room
  * @param {OutgoingMessage} message
  */
 export function renderOutgoingMessage(room, message) {
-  const { transactionId, text, failure, isRefused, isHidden, eventId } = message;
+  const { transactionId, text, failure, isRefused, isHidden, eventId, relation, reactionTargetId } = message;
+  const target = room.targets.findTarget(reactionTargetId ?? relation?.eventId ?? "");
+  const isText = !message.attachment && !reactionTargetId;
   const removeMessage = () => store.outbox.removeMessage(message);
   const editMessage = () => {
-    room.setDraft([text, room.draftText].filter(Boolean).join("\n"));
+    const previousDraft = room.getUnsentText();
+    if (relation?.edit) room.setDraft(text, { ...relation, edit: { ...relation.edit, previousDraft } });
+    else room.setDraft([text, previousDraft].filter(Boolean).join("\n"), relation ?? null);
     removeMessage();
   };
   const isFinal = isRefused || isHidden;
   return h(
     "li",
     { key: transactionId, class: "message own" },
+    target &&
+      h(Quotation, {
+        target,
+        displayName: room.getDisplayName(target.sender),
+        showTarget: () => store.selectEvent(room, target.event_id),
+      }),
     h(LinkedText, { text }),
+    relation?.edit && h("p", { class: "edited detail" }, getText("edited")),
     failure && failure.status !== 0 && h(ErrorText, { error: new ApiError(failure.status, failure.body) }),
     h(
       "footer",
       { class: "detail" },
       renderSendState(room, message),
-      isRefused && !message.attachment && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
+      isRefused && isText && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
       (isFinal || !eventId) && h(Button, { label: isFinal ? "discard" : "cancel", action: removeMessage }),
     ),
   );

@@ -1,8 +1,10 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
 /** @import { Confirmation } from "./dialog.js" */
-import { changeMembership, InputError, setModerator, setSealed } from "../model/actions.js";
+import { changeMembership, setRole, setSealed } from "../model/actions.js";
 import { POWER_TYPE } from "../model/events.js";
+import { InputError } from "../model/input-error.js";
+import { ADMINISTRATOR_LEVEL } from "../model/room-state.js";
 import { ownUserId } from "../model/storage.js";
 import { mergesLevels } from "../model/upgrades.js";
 import { getText } from "../text/translate.js";
@@ -26,6 +28,7 @@ export function renderUserActions(room, userId) {
   const canBan = outranksTarget && state.hasPower(ownUserId, "ban");
   const canSetPower = (canBan || isOwn) && state.canSendState(POWER_TYPE) && state.getPowerLevel(userId) < Infinity;
   const isModerator = state.hasPower(userId, "ban");
+  const isAdministrator = state.getRole(userId) === "administrator";
   // A dialog can be open when the page notices a split, so its warning and its action call this.
   const isSplit = () => !mergesLevels(room) && room.network.mayLackEvents();
   /** @param {"kick" | "ban" | "unban"} change */
@@ -44,7 +47,7 @@ export function renderUserActions(room, userId) {
     return {
       warning: () => getText(isSplit() ? "splitKeepsRights" : "kickEndsRights"),
       action: async (reason) => {
-        if (!isSplit()) await setModerator(room, userId, false);
+        if (!isSplit()) await setRole(room, userId, "member");
         await changeMembership(room, change, userId, reason);
       },
     };
@@ -57,14 +60,23 @@ export function renderUserActions(room, userId) {
         label: "promote",
         questionKey: "confirmPromote",
         warning: getSplitWarning,
-        action: () => setModerator(room, userId, true),
+        action: () => setRole(room, userId, "moderator"),
+      },
+    canSetPower &&
+      !isAdministrator &&
+      state.getPowerLevel(ownUserId) >= ADMINISTRATOR_LEVEL &&
+      membership === "join" && {
+        label: "appointAdministrator",
+        questionKey: "confirmAdministrator",
+        warning: getSplitWarning,
+        action: () => setRole(room, userId, "administrator"),
       },
     canSetPower &&
       isModerator && {
         label: "demote",
-        questionKey: "confirmDemote",
+        questionKey: isAdministrator ? "confirmDemoteAdministrator" : "confirmDemote",
         warning: isOwn && state.isLastModerator() ? getText("lastModerator") : getSplitWarning,
-        action: () => setModerator(room, userId, false),
+        action: () => setRole(room, userId, "member"),
       },
     canKick &&
       membership === "invite" && {

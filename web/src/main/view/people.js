@@ -1,7 +1,7 @@
 /** @import { Room } from "../model/room.js" */
 /** @import { TextKey } from "../text/translate.js" */
 
-import { hidesEarlierMessages, inviteUser, leaveRoom, parseUserId } from "../model/actions.js";
+import { hidesEarlierMessages, inviteUser, leaveRoom, resolveUserId } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
 import { getServerName, POWER_TYPE } from "../model/events.js";
 import { createNameFilter } from "../model/folding.js";
@@ -18,6 +18,12 @@ import { getRoomTitle } from "./room-list.js";
 import { UpgradeButton } from "./upgrade.js";
 
 const MAX_ROWS = 100;
+const ROLE_LABELS = /** @type {const} */ ({
+  creator: "labelCreator",
+  administrator: "labelAdministrator",
+  moderator: "labelModerator",
+  member: false,
+});
 const SEAL_LABELS = /** @type {const} */ ({ none: false, automatic: "labelAutoSealed", manual: "labelSealed" });
 
 /**
@@ -48,7 +54,7 @@ export function PeoplePanel({ room }) {
     state.hasPower(ownUserId, "invite") &&
       h(
         Form,
-        { label: "invite", action: ({ user }) => confirmInvite(room, parseUserId(user)) },
+        { label: "invite", action: async ({ user }) => confirmInvite(room, await resolveUserId(user)) },
         h(UserField, { label: "invitePerson" }),
       ),
     h(Field, { label: "findPerson", name: "search", type: "search", onInput: handleSearch }),
@@ -92,7 +98,7 @@ function renderPerson(room, userId) {
       null,
       h(UserName, { userId, displayName: state.getDisplayName(userId) }),
       renderLabels([
-        state.hasPower(userId, "ban") && "labelModerator",
+        ROLE_LABELS[state.getRole(userId)],
         membership === "invite" && "labelInvited",
         membership === "invite" && (INVITE_LABELS[delivery?.state ?? ""] ?? false),
         membership === "leave" && "notMember",

@@ -5,7 +5,7 @@ import { summarizeEvent } from "./message-body.js";
 import { h } from "./preact.js";
 
 /**
- * The message that a reply, an edit or a reaction refers to.
+ * The message that a reply or an edit refers to.
  * @param {{target: MatrixEvent | null | undefined, displayName: string, showTarget: () => void}} props
  */
 export function Quotation({ target, displayName, showTarget }) {

@@ -1,6 +1,6 @@
 /** @import { PublicRoom } from "../model/directory.js" */
 /** @import { TextKey } from "../text/translate.js" */
-import { createRoom, listKnownUserIds, parseUserId, startJoin } from "../model/actions.js";
+import { createRoom, listKnownUserIds, resolveUserId, startJoin } from "../model/actions.js";
 import { openDirectRoom } from "../model/direct-rooms.js";
 import { DirectorySearch } from "../model/directory.js";
 import { createNameFilter } from "../model/folding.js";
@@ -25,7 +25,7 @@ export function CreateRoomForm() {
 export function DirectMessageForm() {
   return h(
     Form,
-    { label: "startChat", action: ({ user }) => openDirectRoom(parseUserId(user)) },
+    { label: "startChat", action: async ({ user }) => openDirectRoom(await resolveUserId(user)) },
     h(UserField, { label: "person" }),
   );
 }

@@ -1,12 +1,13 @@
 /** @import { PendingJoin } from "../model/joins.js" */
 /** @import { Room } from "../model/room.js" */
-import { leaveRoom } from "../model/actions.js";
+import { leaveRoom, startJoin } from "../model/actions.js";
 import { acceptInvite } from "../model/direct-rooms.js";
 import { toText } from "../model/events.js";
 import { store } from "../model/store.js";
 import { formatDuration, formatNumber, getText } from "../text/translate.js";
 import { Button, ErrorText } from "./controls.js";
 import { h } from "./preact.js";
+import { RoomHeading } from "./room-badges.js";
 
 /** @param {Room} room */
 export function getRoomTitle(room) {
@@ -39,14 +40,14 @@ function renderRoom({ room, title }) {
     store.uploads.listUploads(room.id).some((upload) => upload.error);
   const isEarlierChat =
     store.directChats.listRooms(room)[0] !== room || store.upgrades.findSuccessor(room) !== undefined;
-  if (isEarlierChat && !isOpen && !hasRefusal && !room.draftText && room.unread.count === 0) return null;
+  if (isEarlierChat && !isOpen && !hasRefusal && !room.hasDraft() && room.unread.count === 0) return null;
   return h(
     "li",
     { key: room.id },
     h(
       "button",
       { type: "button", class: "room", "aria-current": isOpen, onClick: () => store.selectRoom(room.id) },
-      h("bdi", null, title),
+      h(RoomHeading, { room, title }),
       isEarlierChat && h("span", { class: "label" }, getText("earlierChat")),
       hasRefusal && h("span", { class: "label error" }, getText("notSent")),
       room.section === "leave"
@@ -71,13 +72,19 @@ function renderInvite({ room, title }) {
 }
 
 /** @param {PendingJoin} join */
-export function renderJoinState({ address, startMillis, progress, failure, isUnreachable }) {
+export function renderJoinState({ address, startMillis, progress, failure, suggestedAlias, isUnreachable }) {
+  const removeEntry = () => store.joins.removeEntry(address);
+  /** @param {string} alias */
+  const joinAlias = (alias) => {
+    removeEntry();
+    startJoin(alias);
+  };
   const received = progress?.event_count ?? 0;
   const total = received + (progress?.pending_event_count ?? 0);
   if (isUnreachable && total === 0)
     return [
       h("p", { class: "detail" }, getText("joinWaitsForHeal")),
-      h(Button, { label: "cancel", action: () => store.joins.removeEntry(address) }),
+      h(Button, { label: "cancel", action: removeEntry }),
     ];
   const details = [
     getText("joining", { duration: formatDuration(Date.now() - startMillis) }),
@@ -85,7 +92,11 @@ export function renderJoinState({ address, startMillis, progress, failure, isUnr
     progress?.remaining_ms && getText("joinEstimate", { duration: formatDuration(progress.remaining_ms) }),
   ];
   return failure
-    ? [h(ErrorText, { error: failure }), h(Button, { label: "close", action: () => store.joins.removeEntry(address) })]
+    ? [
+        h(ErrorText, { error: failure }),
+        suggestedAlias && h(Button, { label: "join", class: "primary", action: () => joinAlias(suggestedAlias) }),
+        h(Button, { label: "close", action: removeEntry }),
+      ]
     : [
         h("p", { class: "detail" }, details.filter(Boolean).join(" ")),
         h("progress", total > 0 ? { key: "known", value: received, max: total } : null),

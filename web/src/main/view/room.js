@@ -12,6 +12,7 @@ import { LatePanel } from "./late.js";
 import { NetworkBanners, NetworkPanel } from "./network.js";
 import { PeoplePanel } from "./people.js";
 import { Fragment, h } from "./preact.js";
+import { formatLateCount } from "./room-badges.js";
 import { getRoomTitle } from "./room-list.js";
 import { TimelineView } from "./timeline.js";
 import { renderPredecessorLinks, renderSuccessorLink } from "./upgrade.js";
@@ -35,6 +36,7 @@ const REMOVAL_KEYS = /** @type {const} */ ({
 /** @param {{room: Room}} props */
 export function RoomView({ room }) {
   const isJoined = room.section === "join";
+  const lateCount = formatLateCount(room);
   const panel = PANELS.find(({ name }) => isJoined && name === store.panel) ?? PANELS[0];
   return h(
     "main",
@@ -61,8 +63,14 @@ export function RoomView({ room }) {
         PANELS.map(({ name }) =>
           h(
             "button",
-            { type: "button", "aria-current": name === panel.name, onClick: () => store.selectPanel(name) },
+            {
+              type: "button",
+              "aria-current": name === panel.name,
+              title: name === "late" && lateCount ? getText("lateBadge", { count: lateCount }) : undefined,
+              onClick: () => store.selectPanel(name),
+            },
             getText(name),
+            name === "late" && lateCount && h("span", { class: "count", "aria-hidden": true }, lateCount),
           ),
         ),
       ),
@@ -84,7 +92,7 @@ function ChatPanel({ room }) {
     isReplaced && renderSuccessorLink(room),
     room.section !== "join"
       ? h(RemovalNotice, { room })
-      : ((room === current && !isReplaced) || room.draftText) && h(Composer, { room }),
+      : ((room === current && !isReplaced) || room.hasDraft() || room.draftRelation) && h(Composer, { room }),
   );
 }
 
@@ -111,7 +119,7 @@ function RemovalNotice({ room }) {
     { id: "removal", class: "banner error stack", role: "alert" },
     h("p", null, getText(cause ? REMOVAL_KEYS[cause] : "youLeft", { user: sender, room: getRoomTitle(room) })),
     reason && h("p", null, getText("reasonGiven", { reason })),
-    room.draftText && h("p", null, getText("yourDraft", { text: room.draftText })),
+    room.hasDraft() && h("p", null, getText("yourDraft", { text: room.getUnsentText() })),
     h(Button, { label: "forgetRoom", action: () => forgetRoom(room) }),
   );
 }

@@ -65,13 +65,21 @@ function renderResult(search, result) {
     result.events.map((event) =>
       h(
         "div",
-        { key: event.event_id, class: "message" },
+        {
+          key: event.event_id,
+          class: "message",
+          "aria-current": result.hasContext && event.event_id === result.eventId,
+        },
         h(
           "p",
           { class: "sender" },
           h(UserName, { userId: event.sender, displayName: room?.getDisplayName(event.sender) ?? "" }),
         ),
-        h(MessageBody, { event, fileRequest: store.fileRequests.requestsByEventId.get(event.event_id) }),
+        h(MessageBody, {
+          event,
+          searchTerm: search.term,
+          fileRequest: store.fileRequests.requestsByEventId.get(event.event_id),
+        }),
         h("footer", { class: "detail" }, h("bdi", null, formatTime(event.origin_server_ts))),
       ),
     ),

@@ -1,4 +1,5 @@
 /** @import { MatrixEvent } from "../model/events.js" */
+/** @import { OutgoingMessage } from "../model/outbox.js" */
 /** @import { Room } from "../model/room.js" */
 import { CONVERSATION_TYPES, isMessage } from "../model/events.js";
 import { ownUserId } from "../model/storage.js";
@@ -60,9 +61,20 @@ function renderRows(room, event) {
  */
 function renderUnsentRows(room) {
   return [
-    ...store.outbox.listMessages(room).map((message) => renderOutgoingMessage(room, message)),
+    ...store.outbox
+      .listMessages(room)
+      .filter(needsRow)
+      .map((message) => renderOutgoingMessage(room, message)),
     ...store.uploads.listUploads(room.id).map(renderUpload),
   ].sort((a, b) => (a.key < b.key ? -1 : 1));
+}
+
+/**
+ * A reaction has a row only while it cannot appear under its message.
+ * @param {OutgoingMessage} message
+ */
+function needsRow({ reactionTargetId, eventId, isHidden }) {
+  return !reactionTargetId || !eventId || isHidden;
 }
 
 /**

@@ -6,7 +6,7 @@ import { CAN_RECORD, Recording } from "../model/recording.js";
 import { store } from "../model/store.js";
 import { FileSizeError } from "../model/uploads.js";
 import { formatByteCount, getText } from "../text/translate.js";
-import { Button, ErrorText } from "./controls.js";
+import { Button, ErrorText, SymbolButton } from "./controls.js";
 import { Fragment, h, useRef } from "./preact.js";
 import { getRoomTitle } from "./room-list.js";
 
@@ -18,11 +18,6 @@ import { getRoomTitle } from "./room-list.js";
 function sendFile(room, file, voiceMillis) {
   store.uploads.addUpload(room.id, file, voiceMillis);
   store.handleOwnMessage(room);
-}
-
-/** @param {{label: import("../text/translate.js").TextKey, symbol: string, action: () => void}} props */
-function SymbolButton({ label, symbol, action }) {
-  return h("button", { type: "button", "aria-label": getText(label), title: getText(label), onClick: action }, symbol);
 }
 
 /** @param {{room: Room}} props */
@@ -100,6 +95,7 @@ export function renderUpload(upload) {
 function renderRefusal(error) {
   let text = "";
   if (error instanceof FileSizeError) text = getText("fileTooLarge", { size: formatByteCount(error.maxBytes) });
+  if (error instanceof ApiError && error.status === 413) text = getText("fileTooLargeToSend");
   if (error instanceof ApiError && error.body.errcode === "ORG.DUNMORE.WEFT_QUOTA_EXCEEDED")
     text = getText("quotaExceeded");
   return text ? h("p", { class: "note error", role: "alert" }, text) : h(ErrorText, { error });

@@ -115,7 +115,7 @@ public final class ClientApi {
         timeline.setSyncExtension(keys.getSyncExtension());
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
-        new StatusEndpoints(context, routes, rooms, timeline, reachability).addRoutes();
+        new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();
     }
 
     private TimelineApi getTimeline() {

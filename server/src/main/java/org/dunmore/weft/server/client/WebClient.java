@@ -29,7 +29,7 @@ final class WebClient {
     private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
             + "connect-src 'self'; img-src data: blob:; media-src blob:; "
             + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
-            + "require-trusted-types-for 'script'; trusted-types 'none'";
+            + "require-trusted-types-for 'script'; trusted-types notification-worker";
 
     /** Also applies to the page, which compares its version with the server's at each start. */
     private static final String CACHE_POLICY = "private, max-age=31536000, immutable";
@@ -48,6 +48,7 @@ final class WebClient {
                                 .map(path -> "<link rel=\"modulepreload\" href=\"" + PATH_PREFIX + path + "\">")
                                 .collect(Collectors.joining()));
         textsByPath.put("style.css", readResource("/web/style.css"));
+        textsByPath.put("notification-worker.js", readResource("/web/notification-worker.js"));
         textsByPath.put("preact.js", readResource(PREACT_DIRECTORY + "dist/preact.umd.js"));
         textsByPath.put("preact-hooks.js", readResource(PREACT_DIRECTORY + "hooks/dist/hooks.umd.js"));
         version = HexFormat.of()

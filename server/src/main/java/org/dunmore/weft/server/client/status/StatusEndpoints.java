@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.timeline.TimelineAccess;
 import org.dunmore.weft.server.client.timeline.TimelineApi;
+import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -48,19 +49,22 @@ public final class StatusEndpoints {
     private final RateLimiter holdersLimiter;
     private final TimelineApi timeline;
     private final Reachability reachability;
+    private final RoomBadges badges;
 
     public StatusEndpoints(
             ServerContext context,
             SessionRouter routes,
             RoomAccess rooms,
             TimelineApi timeline,
-            Reachability reachability) {
+            Reachability reachability,
+            Receipts receipts) {
         this.timeline = timeline;
         this.reachability = reachability;
         this.context = context;
         this.routes = routes;
         this.rooms = rooms;
         lateArrivals = new LateArrivals(context);
+        badges = new RoomBadges(context, lateArrivals, timeline, receipts);
         holdersLimiter =
                 new RateLimiter(context, "holder counts by this user", HOLDERS_BURST_COUNT, HOLDERS_INTERVAL_MILLIS);
     }
@@ -70,6 +74,12 @@ public final class StatusEndpoints {
         routes.getRouter().addAsyncRoute("GET", PREFIX + "/late", this::listLateMessages);
         routes.getRouter().addRoute("GET", PREFIX + "/late_times", this::listLateTimes);
         routes.getRouter().addRoute("GET", PREFIX + "/unread", this::getUnreadRange);
+        routes.getRouter()
+                .addRoute(
+                        "GET",
+                        "/_weft/client/v1/badges",
+                        request -> badges.listBadges(
+                                request, routes.authenticateRequest(request).userId()));
         routes.getRouter().addRoute("GET", "/_weft/client/v1/servers", this::listServers);
         routes.getRouter().addAsyncRoute("GET", PREFIX + "/holders/{eventId}", this::countHolders);
     }
@@ -205,7 +215,7 @@ public final class StatusEndpoints {
         return Response.fromJson(response);
     }
 
-    private static int findJoinPosition(Room room, String userId) {
+    static int findJoinPosition(Room room, String userId) {
         return Memberships.findFirstJoin(requireNonNull(room.getCurrentState().get(EventTypes.MEMBER, userId)))
                 .getPosition();
     }
