@@ -12,6 +12,7 @@ import org.dunmore.weft.federation.admission.RateMeter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.DensePacks;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
@@ -73,6 +74,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         final byte[] bytes;
         final int eventCount;
         final @Nullable Status status;
+
+        /** {@link #bytes} in a form that needs no model, or null until they are expanded. */
+        byte @Nullable [] expandedBytes;
+
+        boolean endsBacklog;
         HashJobs.@Nullable Job job;
         boolean credited;
         int queueWeight;
@@ -81,6 +87,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             this.bytes = bytes;
             this.eventCount = eventCount;
             this.status = status;
+            expandedBytes = status == null && DensePacks.isModeled(bytes) ? null : bytes;
         }
     }
 
@@ -101,6 +108,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private final RoomImporter importer;
     private final SiteMap sites;
     private final StreamBuffers buffers;
+    private final StreamModel model;
     private final RateMeter byteRate;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
     private byte @Nullable [] resumedPrefix;
@@ -139,6 +147,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         this.importer = importer;
         this.sites = sites;
         this.buffers = buffers;
+        model = new StreamModel(buffers.modelPermits);
         this.link = link;
         this.connection = connection;
         this.listener = listener;
@@ -233,6 +242,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         while (!items.isEmpty()) {
             removeItem();
         }
+        model.discardModel();
         if (currentImport != null && equals(importer.getAuthorizingStream()) && !currentImport.isAborted()) {
             currentImport.abortImport();
         }
@@ -394,6 +404,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         PackImport packImport = currentImport;
         long cost = 0;
         try {
+            byte[] bytes = item.expandedBytes;
+            if (bytes == null) {
+                return expandSlice(item);
+            }
             if (packImport == null || packImport.isAborted()) {
                 importer.endAuthorization(this);
                 PackSource hashing = buffers.hashingStream;
@@ -403,7 +417,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
                 }
                 cost += item.bytes.length / 100;
                 item.job = null;
-                packImport = job == null ? importer.startImport(item.bytes) : importer.startImport(job.takeResult());
+                packImport = job == null ? importer.startImport(bytes) : importer.startImport(job.takeResult());
                 currentImport = packImport;
                 startHashJobs();
             }
@@ -448,6 +462,15 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return Math.min(sliceCost, BLOCKING_SLICE_COST);
     }
 
+    private long expandSlice(Item item) {
+        if (model.acquirePermit()) {
+            item.expandedBytes = model.expandSlice(item.bytes);
+        } else {
+            listener.restartStream();
+        }
+        return StreamModel.SLICE_COST;
+    }
+
     /** Returns whether the pack may go on to {@link RoomImporter#authorizeSlice}, which hashes any remainder. */
     private boolean hashSlice(PackImport packImport) {
         // An authorizing stream never becomes the hashing stream: after an abort it would wait for itself.
@@ -471,9 +494,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         HashJobs jobs = buffers.hashJobs;
         for (int index = 0; queued.hasNext() && index < jobs.getMaxJobCount() && jobs.canStartJob(); index++) {
             Item item = queued.next();
-            if (item.eventCount >= HashJobs.MIN_EVENT_COUNT && item.job == null && !connection.isThrottled()) {
+            if (item.eventCount >= HashJobs.MIN_EVENT_COUNT
+                    && item.job == null
+                    && item.expandedBytes != null
+                    && !connection.isThrottled()) {
                 item.job = jobs.startJob(
-                        local.room().getId(), item.bytes, connection, () -> connection.scheduleInbound(this));
+                        local.room().getId(), item.expandedBytes, connection, () -> connection.scheduleInbound(this));
                 returnCredit(item);
             }
         }
@@ -532,6 +558,15 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private void enqueueItem(Item item) {
         items.add(item);
+        item.endsBacklog = backlogCount == 0 || item.status != null;
+        // A dense pack shows that its source finds the link slow.
+        if (item.status == null
+                && DensePacks.isDense(item.bytes)
+                && backlogCount >= StreamModel.MIN_BACKLOG_COUNT
+                && !model.hasPermit()
+                && model.acquirePermit()) {
+            connection.sendMessage(new Credit(local.room().getId(), id, 0, true));
+        }
         queuedEventCount += item.eventCount;
         addBufferedBytes(item.bytes.length);
         item.queueWeight = buffers.getQueueWeight(item.bytes.length);
@@ -542,6 +577,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private void removeItem() {
         Item item = items.remove();
+        if (item.endsBacklog) {
+            model.discardModel();
+        }
         if (item.job != null) {
             item.job.discardResult();
         }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.dunmore.weft.core.codec.TextModel;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Pack;
@@ -49,6 +50,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private final LocalRoom local;
     private final FetchScheduler fetchScheduler;
     private final PackCompactor compactor;
+    private final StreamModel model;
     private final RemovalNotice removalNotice;
     private final ServingGuard servingGuard;
     private final Room room;
@@ -85,6 +87,7 @@ final class OutboundStream implements Connection.StreamWorker {
 
     private int pendingOffset;
     private int pendingBacklogCount;
+    private boolean acceptsModel;
     private boolean caughtUp;
     private boolean closed;
 
@@ -102,6 +105,7 @@ final class OutboundStream implements Connection.StreamWorker {
         this.local = local;
         this.fetchScheduler = fetchScheduler;
         this.compactor = compactor;
+        model = compactor.createModel();
         this.removalNotice = removalNotice;
         this.servingGuard = servingGuard;
         this.room = local.room();
@@ -127,6 +131,7 @@ final class OutboundStream implements Connection.StreamWorker {
     void addCredit(Credit credit) {
         if (credit.streamId() == request.streamId()) {
             creditBytes += credit.byteCount();
+            acceptsModel |= credit.acceptsModel() && pendingBacklogCount > 0;
             scheduleWork();
         }
     }
@@ -160,6 +165,7 @@ final class OutboundStream implements Connection.StreamWorker {
             servingGuard.recordUnsentBytes(pendingPack.length - pendingOffset);
         }
         closed = true;
+        model.discardModel();
         connection.finishChunking(this);
     }
 
@@ -203,6 +209,8 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         if (pendingPack == null && !compacting && cursor >= getLimit() && isStatusDue()) {
             caughtUp = true;
+            acceptsModel = false;
+            model.discardModel();
             closed = !request.follow();
             deferJoinWithoutStorage();
             connection.sendMessage(
@@ -340,7 +348,11 @@ final class OutboundStream implements Connection.StreamWorker {
     private long encodeForLink(byte[] pack, int limit) {
         Coding coding = connection.getPeer().isOverWan()
                 ? compactor.selectCoding(
-                        pack, connection.getWriteRate(), creditBytes > request.creditBytes() / 2, local.getNow())
+                        pack,
+                        connection.getWriteRate(),
+                        creditBytes > request.creditBytes() / 2,
+                        acceptsModel ? model : null,
+                        local.getNow())
                 : Coding.STORED;
         if (coding == Coding.STORED) {
             startPack(pack, limit);
@@ -351,10 +363,11 @@ final class OutboundStream implements Connection.StreamWorker {
         // Keeps the connection's other streams from loading large packs meanwhile.
         connection.tryStartChunking(this);
         ResumePoint point = resumePoint;
+        TextModel textModel = coding == Coding.MODELED ? model.getModel() : null;
         AtomicReference<byte[]> result = new AtomicReference<>(pack);
         local.context()
                 .scheduler()
-                .emitEffect(new Effect.Compute(() -> result.set(coding.encodePack(pack, point)), () -> {
+                .emitEffect(new Effect.Compute(() -> result.set(coding.encodePack(pack, point, textModel)), () -> {
                     compacting = false;
                     if (!closed) {
                         startPack(requireNonNull(result.get()), limit);
@@ -410,6 +423,10 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         resumePoint = null;
         pendingBacklogCount = cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0;
+        if (pendingBacklogCount == 0) {
+            acceptsModel = false;
+            model.discardModel();
+        }
         servingGuard.recordPack(eventCount, bytes.length - pendingOffset, local.getNow());
         double eventBytes = Math.min((double) bytes.length / eventCount, MAX_TYPICAL_EVENT_BYTES);
         peakWriteRate = Math.max(connection.getWriteRate(), peakWriteRate - peakWriteRate / 8);

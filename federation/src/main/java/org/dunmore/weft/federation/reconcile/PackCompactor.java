@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.concurrent.Semaphore;
+import org.dunmore.weft.core.codec.TextModel;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.DensePacks;
@@ -16,17 +18,26 @@ final class PackCompactor {
     /** At this many bytes a second, dense packs take a quarter of the sender's core and a fifth of the receiver's. */
     private static final int MAX_DENSE_RATE = 500_000;
 
+    /** At this many bytes a second, modeled packs take a quarter of a core at each end. */
+    private static final int MAX_MODELED_RATE = 320_000;
+
+    /** A modeled pack cannot be resumed, so a cut loses up to this much of a transfer. */
+    private static final int MAX_MODELED_PACK_SECONDS = 2;
+
     /** At this many bytes a second, recompression takes an eighth of a core, and the CPU limits a heal before the link. */
     private static final int MAX_RECOMPRESSED_RATE = 2_000_000;
 
     /** Limits dense packs for all peers together to a quarter of a core. */
     private final TokenBucket denseBudget = new TokenBucket(250_000, 500_000);
 
-    /** The forms of a pack on a link. Each is computed from the one before it. */
+    private final Semaphore modelPermits = new Semaphore(StreamModel.OUTBOUND_PERMIT_COUNT);
+
+    /** The forms of a pack on a link. Each is shorter than the one before it. */
     enum Coding {
         STORED(0),
         RECOMPRESSED(64),
-        DENSE(512);
+        DENSE(512),
+        MODELED(768);
 
         private final int costPerKibibyte;
 
@@ -40,19 +51,20 @@ final class PackCompactor {
         }
 
         /** Returns this form of {@code pack}, or an earlier one of which the peer has the start. Thread-safe. */
-        byte[] encodePack(byte[] pack, @Nullable ResumePoint resumePoint) {
+        byte[] encodePack(byte[] pack, @Nullable ResumePoint resumePoint, @Nullable TextModel model) {
             if (this == STORED || (resumePoint != null && resumePoint.isPrefixOf(pack))) {
                 return pack;
             }
             byte[] recompressed = PackCodec.recompress(pack);
             return this == RECOMPRESSED || (resumePoint != null && resumePoint.isPrefixOf(recompressed))
                     ? recompressed
-                    : DensePacks.compactPack(recompressed);
+                    : DensePacks.compactPack(recompressed, model);
         }
     }
 
-    /** {@code receiverKeepsUp} is false if the receiver's import is slower than the link. */
-    Coding selectCoding(byte[] pack, int bytesPerSecond, boolean receiverKeepsUp, long now) {
+    /** {@code receiverKeepsUp} is false if the receiver's import is slower than the link. {@code model} is null unless the receiver accepts one. */
+    Coding selectCoding(
+            byte[] pack, int bytesPerSecond, boolean receiverKeepsUp, @Nullable StreamModel model, long now) {
         boolean small = PackCodec.readEventCount(pack) < MIN_EVENT_COUNT && pack.length <= PackChunk.MAX_BYTES;
         if (small || bytesPerSecond >= MAX_RECOMPRESSED_RATE) {
             return Coding.STORED;
@@ -60,7 +72,17 @@ final class PackCompactor {
         if (bytesPerSecond >= MAX_DENSE_RATE || !receiverKeepsUp || denseBudget.getAvailableMillis(now) > now) {
             return Coding.RECOMPRESSED;
         }
-        denseBudget.spendTokens(now, (double) Coding.DENSE.getCost(pack));
-        return Coding.DENSE;
+        Coding coding = model != null
+                        && bytesPerSecond < MAX_MODELED_RATE
+                        && pack.length <= MAX_MODELED_PACK_SECONDS * bytesPerSecond
+                        && model.acquirePermit()
+                ? Coding.MODELED
+                : Coding.DENSE;
+        denseBudget.spendTokens(now, (double) coding.getCost(pack));
+        return coding;
+    }
+
+    StreamModel createModel() {
+        return new StreamModel(modelPermits);
     }
 }

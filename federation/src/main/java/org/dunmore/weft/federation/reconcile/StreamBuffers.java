@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import static java.util.Objects.requireNonNullElseGet;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.concurrent.Semaphore;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -39,6 +40,7 @@ final class StreamBuffers {
     PackSource hashingStream;
 
     final HashJobs hashJobs;
+    final Semaphore modelPermits = new Semaphore(StreamModel.INBOUND_PERMIT_COUNT);
 
     private final Scheduler scheduler;
     private final Long2ObjectOpenHashMap<ConnectionState> connections = new Long2ObjectOpenHashMap<>();

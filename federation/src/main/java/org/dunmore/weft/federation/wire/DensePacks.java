@@ -1,15 +1,17 @@
 package org.dunmore.weft.federation.wire;
 
+import java.util.function.IntSupplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Bzip2;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.codec.TextModel;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between an encoded pack and its dense form for slow links, which has the texts under bzip2 (docs/protocol.md).
- * A dense pack depends on no other pack, and is never stored. Thread-safe.
+ * A modeled pack has them under a {@link TextModel} instead, so it depends on earlier ones. Neither is stored. Thread-safe.
  */
 public final class DensePacks {
     /** The first byte of a dense pack. An ordinary pack starts with its event count, which is never 0. */
@@ -17,6 +19,12 @@ public final class DensePacks {
 
     /** Ends each text, in place of the {@code lengths} column. It never occurs in UTF-8. */
     private static final byte TERMINATOR = (byte) 0xFF;
+
+    /** Takes the place of a dense pack's length of texts. */
+    private static final int MODEL_MARKER = 0;
+
+    /** Texts that zstd leaves larger are encrypted, and a model would lengthen them. */
+    private static final double MAX_MODELED_RATIO = 0.65;
 
     private DensePacks() {}
 
@@ -26,31 +34,85 @@ public final class DensePacks {
 
     /** Returns the dense form of a valid ordinary {@code pack}, or {@code pack} if it has no shorter one. */
     public static byte[] compactPack(byte[] pack) {
+        return compactPack(pack, null);
+    }
+
+    /** Returns the modeled form if {@code model} is given and the texts suit it. Only then does {@code model} change. */
+    public static byte[] compactPack(byte[] pack, @Nullable TextModel model) {
         ByteReader input = new ByteReader(pack);
         int eventCount = skipToTexts(input);
         int sharedLength = input.getOffset();
         ByteReader lengths = new ByteReader(Compression.readBlock(input, PackCodec.MAX_BYTES));
         byte[] texts = terminateTexts(eventCount, lengths, Compression.readBlock(input, PackCodec.MAX_BYTES));
-        byte[] stream = texts == null ? null : Bzip2.compress(texts);
-        if (texts == null || stream == null) {
+        if (texts == null || texts.length > Bzip2.MAX_BYTES) {
             return pack;
         }
-        ByteWriter output = new ByteWriter(pack.length)
-                .writeByte(MARKER)
-                .writeBytes(pack, 0, sharedLength)
-                .writeVarint(texts.length)
-                .writeBytes(stream);
+        ByteWriter output = new ByteWriter(pack.length).writeByte(MARKER).writeBytes(pack, 0, sharedLength);
+        if (model != null && pack.length - sharedLength < MAX_MODELED_RATIO * texts.length) {
+            return output.writeByte(MODEL_MARKER)
+                    .writeVarint(texts.length)
+                    .writeBytes(model.encodeText(texts))
+                    .toByteArray();
+        }
+        byte[] stream = Bzip2.compress(texts);
+        if (stream == null) {
+            return pack;
+        }
+        output.writeVarint(texts.length).writeBytes(stream);
         return output.size() < pack.length ? output.toByteArray() : pack;
     }
 
     /** Returns the ordinary form of a dense {@code pack}, unvalidated, or throws {@link MalformedDataException}. */
     static byte[] expandPack(byte[] pack) {
-        ByteReader input = new ByteReader(pack, 1, pack.length);
-        int eventCount = skipToTexts(input);
-        ByteWriter output = new ByteWriter().writeBytes(pack, 1, input.getOffset() - 1);
+        ByteReader input = readToTexts(pack);
         int length = input.readVarint(Bzip2.MAX_BYTES, "length of texts");
-        byte[] texts = Bzip2.decompress(input.readBytes(input.getRemaining()), length);
-        ByteWriter lengths = new ByteWriter(2 * eventCount);
+        return replaceTexts(pack, Bzip2.decompress(input.readBytes(input.getRemaining()), length));
+    }
+
+    /** Throws {@link MalformedDataException} for some invalid packs. */
+    public static boolean isModeled(byte[] pack) {
+        return isDense(pack) && readToTexts(pack).readByte() == MODEL_MARKER;
+    }
+
+    /** The conversion of a modeled pack to an ordinary one, in slices. Each call can throw {@link MalformedDataException}. */
+    public static final class Expansion {
+        private final byte[] pack;
+        private final ByteReader input;
+        private final byte[] texts;
+        private final IntSupplier decoder;
+        private int decodedLength;
+
+        public Expansion(byte[] pack, TextModel model) {
+            this.pack = pack;
+            input = readToTexts(pack);
+            input.readByte();
+            texts = new byte[input.readVarint(Bzip2.MAX_BYTES, "length of texts")];
+            decoder = model.decodeText(input);
+        }
+
+        /** Decodes up to {@code maxBytes} of text. Returns the unvalidated ordinary pack, or null if text remains. */
+        public byte @Nullable [] expandSlice(int maxBytes) {
+            for (int count = Math.min(maxBytes, texts.length - decodedLength); count > 0; count--) {
+                texts[decodedLength++] = (byte) decoder.getAsInt();
+            }
+            if (decodedLength < texts.length) {
+                return null;
+            }
+            input.requireEnd();
+            return replaceTexts(pack, texts);
+        }
+    }
+
+    private static ByteReader readToTexts(byte[] densePack) {
+        ByteReader input = new ByteReader(densePack, 1, densePack.length);
+        skipToTexts(input);
+        return input;
+    }
+
+    private static byte[] replaceTexts(byte[] densePack, byte[] texts) {
+        ByteWriter output =
+                new ByteWriter().writeBytes(densePack, 1, readToTexts(densePack).getOffset() - 1);
+        ByteWriter lengths = new ByteWriter();
         int textStart = 0;
         int contentLength = 0;
         for (byte value : texts) {

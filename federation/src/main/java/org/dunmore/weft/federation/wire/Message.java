@@ -157,8 +157,12 @@ public sealed interface Message {
         public static final int ALL_STREAMS = 0;
     }
 
-    /** Adds to the credit of a stream. */
-    record Credit(RoomId roomId, int streamId, int byteCount) implements RoomMessage {}
+    /** Adds to the credit of a stream. {@code acceptsModel} permits modeled packs until its backlog ends. */
+    record Credit(RoomId roomId, int streamId, int byteCount, boolean acceptsModel) implements RoomMessage {
+        public Credit(RoomId roomId, int streamId, int byteCount) {
+            this(roomId, streamId, byteCount, false);
+        }
+    }
 
     /** The first {@code length} bytes of a pack of {@code eventCount} events that the subscriber already has. */
     record ResumePoint(int eventCount, int length, byte[] digest) {

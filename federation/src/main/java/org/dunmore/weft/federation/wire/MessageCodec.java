@@ -126,7 +126,12 @@ public final class MessageCodec {
                     out.writeBoolean(true);
                 }
             }
-            case Credit m -> writeHeader(31, m, out).writeVarint(m.streamId()).writeVarint(m.byteCount());
+            case Credit m -> {
+                writeHeader(31, m, out).writeVarint(m.streamId()).writeVarint(m.byteCount());
+                if (m.acceptsModel()) {
+                    out.writeBoolean(true);
+                }
+            }
             case RemovalHint m -> writeHeader(21, m, out).writeString(m.writerName());
             case HeadsRequest m -> writeHeader(22, m, out);
             case Heads m -> {
@@ -310,7 +315,9 @@ public final class MessageCodec {
             case 19 -> readSubscribe(RoomId.read(in), in);
             case 20 -> new Unsubscribe(RoomId.read(in));
             case 30 -> new Backlog(RoomId.read(in), in.readVarint(), in.getRemaining() > 0 && in.readBoolean());
-            case 31 -> new Credit(RoomId.read(in), in.readVarint(), in.readVarint());
+            case 31 ->
+                new Credit(
+                        RoomId.read(in), in.readVarint(), in.readVarint(), in.getRemaining() > 0 && in.readBoolean());
             case 21 -> new RemovalHint(RoomId.read(in), in.readString(Identifiers.MAX_BYTES, "server name"));
             case 22 -> new HeadsRequest(RoomId.read(in));
             case 23 -> new Heads(RoomId.read(in), readHeads(in), in.getRemaining() > 0 && in.readBoolean());

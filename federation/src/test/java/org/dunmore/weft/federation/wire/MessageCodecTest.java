@@ -84,6 +84,7 @@ class MessageCodecTest {
             new Subscribe(room, 5, true, "", heads, null, 0),
             new Subscribe(room, 5, false, "@a:b", heads, new ResumePoint(9, 16_000, bytes), 400_000),
             new Message.Credit(room, 5, 180_000),
+            new Message.Credit(room, 5, 0, true),
             new Unsubscribe(room),
             new HeadsRequest(room),
             new Heads(room, heads),

@@ -30,6 +30,7 @@ public final class LinkAccounting {
     private final IntFunction<String> siteByServer;
     private final long startWallMillis;
     private final Map<ServerKey, SimulatedServer> serversByKey = new HashMap<>();
+    private final PackExpander<StreamKey> expander = new PackExpander<>();
     private final Map<StreamKey, ByteWriter> partialPacks = new HashMap<>();
     private final Map<StreamKey, Room> roomsByStream = new HashMap<>();
     private final Map<String, LongSet> eventsBySite = new HashMap<>();
@@ -77,7 +78,7 @@ public final class LinkAccounting {
             stream.route.attributePayload("resumed_packs", chunk.bytes().length);
         } else if (partialPack.writeBytes(chunk.bytes()).size() == chunk.packLength()) {
             partialPacks.remove(stream);
-            byte[] bytes = partialPack.toByteArray();
+            byte[] bytes = expander.expandPack(stream, partialPack.toByteArray(), chunk);
             Pack pack =
                     LivePackCodec.isLivePack(bytes) ? decodeLivePack(stream, source, bytes) : PackCodec.decode(bytes);
             if (pack != null) {

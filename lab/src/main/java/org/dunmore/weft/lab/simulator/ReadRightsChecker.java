@@ -41,6 +41,7 @@ final class ReadRightsChecker {
     }
 
     private final Map<StreamKey, Message.Subscribe> subscriptions = new HashMap<>();
+    private final PackExpander<StreamKey> expander = new PackExpander<>();
     private final Map<StreamKey, PartialPack> currentPacks = new HashMap<>();
 
     /** The packs of several chunks that any source has started. */
@@ -58,6 +59,7 @@ final class ReadRightsChecker {
                 announcements
                         .computeIfAbsent(new ReaderKey(source, announce.roomId()), _ -> new LinkedHashSet<>())
                         .add(announce.tips());
+            case Message.StreamStatus status -> expander.endBacklog(new StreamKey(source, target, status.streamId()));
             case Message.PackChunk chunk -> checkChunk(new StreamKey(source, target, chunk.streamId()), chunk);
             default -> {}
         }
@@ -91,8 +93,12 @@ final class ReadRightsChecker {
         }
         if (chunk.offset() + chunk.bytes().length == chunk.packLength()) {
             currentPacks.remove(key);
+            byte[] bytes = pack.bytes.toByteArray();
+            if (key.source.isHonest() && bytes.length == chunk.packLength()) {
+                bytes = expander.expandPack(key, bytes, chunk);
+            }
             if (pack.permittedKeys != null) {
-                checkRestrictedPack(key.source, reader, pack.bytes.toByteArray(), pack.permittedKeys);
+                checkRestrictedPack(key.source, reader, bytes, pack.permittedKeys);
             }
             // The last chunks of a pack can be lost with their connection, so only a single chunk is never resumed.
             if (chunk.offset() == 0) {

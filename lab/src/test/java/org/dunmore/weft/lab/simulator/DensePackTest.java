@@ -58,6 +58,27 @@ class DensePackTest {
         fixture.awaitEvent(2, lastEventId);
     }
 
+    @Test
+    void eachOfSeveralGapsOnOneConnectionGetsAModel() {
+        Simulation simulation = new Simulation(2, 2);
+        simulation.getNetwork().addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 600, 0);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        List<PackChunk> modeledChunks = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof PackChunk chunk
+                    && chunk.offset() == 0
+                    && DensePacks.isModeled(chunk.bytes())) {
+                modeledChunks.add(chunk);
+            }
+        });
+
+        for (int gap = 0; gap < 4; gap++) {
+            modeledChunks.clear();
+            fixture.awaitEvent(1, sendWords(fixture, 8000));
+            assertThat(modeledChunks).hasSizeGreaterThan(1);
+        }
+    }
+
     private static EventId sendWords(Fixture fixture, int messageCount) {
         Random random = new Random(1);
         List<String> words = random.ints(3000, 0, 1 << 20)
