@@ -172,6 +172,7 @@ public enum Table {
     UPLOAD_HEADERS(0x84, Kind.REPLICATED),
     UPLOAD_CHUNKS(0x85, Kind.REPLICATED),
     UNARCHIVED_UPLOADS(0x86),
+    VERIFIED_FORWARDS(0x87, Kind.REPLICATED),
 
     // Encryption keys and to-device messages: 0xE0-0xF3
     DEVICE_KEYS(0xE0, Kind.REPLICATED),

@@ -40,6 +40,24 @@ final class CitationIndex {
 
     void deleteCitation(Citation citation) {
         store.delete(createKey(citation));
+        store.delete(createForwardKey(citation));
+    }
+
+    /** Copies the verification to the server log, because it cannot be repeated once the original is erased. */
+    void putVerifiedForward(Citation citation) {
+        store.put(createForwardKey(citation), new byte[0]);
+    }
+
+    boolean hasVerifiedForward(Citation citation) {
+        return store.get(createForwardKey(citation)) != null;
+    }
+
+    private static byte[] createForwardKey(Citation citation) {
+        return Table.VERIFIED_FORWARDS
+                .startKey()
+                .writeBytes(citation.mediaId().toBytes())
+                .writeBytes(citation.toReference().eventId().toBytes())
+                .toByteArray();
     }
 
     boolean hasCitation(Citation citation) {

@@ -95,7 +95,10 @@ final class ForwardVerifier {
         for (Citation citation : index.listCitationsAfter(scan.id, previous, MAX_SCANNED_COUNT)) {
             jobs.put(scan, citation);
             boolean secured = index.isVerified(citation) && context.files().findUploader(citation.mediaId()) != null;
-            if (!secured && isForward(citation)) {
+            if (secured) {
+                // An earlier release recorded no forwards.
+                context.rights().recordForward(citation);
+            } else if (isForward(citation)) {
                 secureForward(citation);
                 return;
             }
@@ -110,7 +113,7 @@ final class ForwardVerifier {
     private void secureForward(Citation citation) {
         // An upload that was copied back after its citation was indexed must not expire, even if that is hidden for
         // now.
-        if (!context.rights().isShown(citation) && !context.rights().isByUploader(citation)) {
+        if (!context.rights().isShown(citation) && !context.rights().needsNoOriginal(citation)) {
             return;
         }
         boolean verified = context.rights().tryVerify(citation);

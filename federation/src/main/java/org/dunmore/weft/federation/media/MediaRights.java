@@ -67,10 +67,26 @@ final class MediaRights {
     /** Returns whether {@code citation} is verified, and makes it so if its sender is the uploader or is shown a verified one. */
     boolean tryVerify(Citation citation) {
         return index.isVerified(citation)
-                || ((isByUploader(citation)
+                || ((needsNoOriginal(citation)
                                 || listShownCitations(citation.mediaId(), citation.getSender()).stream()
                                         .anyMatch(index::isVerified))
                         && markVerified(citation));
+    }
+
+    /** Returns whether {@code citation} is the uploader's, or a forward that this server verified before a data loss. */
+    boolean needsNoOriginal(Citation citation) {
+        return isByUploader(citation) || (isLocal(citation) && index.hasVerifiedForward(citation));
+    }
+
+    /** Makes the verified {@code citation} outlast a data loss, if it is a local user's forward. */
+    void recordForward(Citation citation) {
+        if (isLocal(citation) && !isByUploader(citation)) {
+            index.putVerifiedForward(citation);
+        }
+    }
+
+    private boolean isLocal(Citation citation) {
+        return citation.getSenderServer().equals(context.getServerName());
     }
 
     boolean isByUploader(Citation citation) {
@@ -82,6 +98,7 @@ final class MediaRights {
         boolean exists = index.hasCitation(citation);
         if (exists && !index.isVerified(citation)) {
             index.putCitation(citation, true);
+            recordForward(citation);
             verificationListener.accept(citation.mediaId());
         }
         return exists;

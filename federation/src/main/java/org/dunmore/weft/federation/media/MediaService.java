@@ -87,6 +87,10 @@ public final class MediaService {
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
         context.rights().setVerificationListener(forwardVerifier::enqueueFile);
+        node.store()
+                .addListener(
+                        Table.VERIFIED_FORWARDS,
+                        key -> verifyCitations(MediaId.read(new ByteReader(key, 1, key.length))));
         node.rooms().setMediaUriListener((room, event) -> addCitations(room, event, _ -> false));
         new CitationBackfill(
                         node, peers::isStorageAvailable, (room, event) -> addCitations(room, event, index::hasCitation))
@@ -144,9 +148,14 @@ public final class MediaService {
         mayLackCitations = check;
     }
 
-    /** Sets the callback for an event in which a file's uploader cites it. It runs during the append. */
+    /** Sets the callback for an event that cites an upload of this server. It runs during the append. */
     public void setCitationListener(Consumer<MediaId> listener) {
         citationListener = listener;
+    }
+
+    /** Verifies the file's citations in the background. Call it when its uploader becomes known. */
+    public void verifyCitations(MediaId id) {
+        forwardVerifier.enqueueFile(id);
     }
 
     /** Returns whether a room to which no other server is joined cites the file. */
@@ -210,11 +219,12 @@ public final class MediaService {
             if (isIndexed.test(citation)) {
                 continue;
             }
-            boolean isUploader = event.getSender().equals(context.files().findUploader(id));
-            index.putCitation(citation, isUploader);
-            if (isUploader) {
+            boolean isVerified = context.rights().needsNoOriginal(citation);
+            index.putCitation(citation, isVerified);
+            if (context.files().findUploader(id) != null) {
                 citationListener.accept(id);
-            } else {
+            }
+            if (!context.rights().isByUploader(citation)) {
                 forwardVerifier.enqueueCitation(citation);
             }
         }

@@ -100,6 +100,7 @@ final class UploadArchiver {
             archive.deleteChunks(id);
         } else if (files.findUploader(id) == null) {
             ledger.addEntry(header.entry());
+            service.verifyCitations(id);
         }
         reviewUpload(id);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** North loses its disk. South shares no room with it, and stores its server log. */
@@ -126,6 +129,84 @@ class DeadDiskTest extends FederationFixture {
         assertThat(MediaTest.downloadFile(alice, erasedUri).statusCode()).isEqualTo(404);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardOfAnErasedOriginalKeepsItsFile(boolean isWiped) throws Exception {
+        JsonClient carol = federation.registerUser("north", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        byte[] content = MediaTest.createContent(1000);
+        String uri = MediaTest.uploadFile(alice, content);
+        String originalId = MediaTest.citeFile(alice, roomId, uri);
+        runOn("north", "backup", directory.resolve("backup"));
+        String forwardId = MediaTest.citeFile(carol, roomId, uri);
+        addReplica();
+        awaitUnarchivedUploads(0);
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + originalId + "/1", Map.of());
+        waitUntil(() ->
+                getLogStatus("north").get("uncopied_records").valueStream().allMatch(count -> count.intValue() == 0));
+        awaitReplication();
+
+        if (isWiped) {
+            wipeDisk();
+        } else {
+            federation.stopServer("north");
+            runOn("north", "restore", directory.resolve("backup"));
+        }
+        federation.startServer("north");
+
+        waitUntil(() -> alice.get("/rooms/" + roomId + "/event/" + originalId)
+                .get("content")
+                .isEmpty());
+        assertThat(MediaTest.downloadFile(carol, uri).body()).isEqualTo(content);
+        carol.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + forwardId + "/1", Map.of());
+        waitUntil(() -> carol.get("/rooms/" + roomId + "/event/" + forwardId)
+                .get("content")
+                .isEmpty());
+        assertThat(MediaTest.downloadFile(carol, uri).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void forwardFromASharedRoomIsAddedToTheLog() throws Exception {
+        addReplica();
+        JsonClient carol = federation.registerUser("north", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        TrainingRun.joinRoom(federation.registerUser("south", "bob"), roomId, "north");
+        waitUntil(() ->
+                alice.get("/rooms/" + roomId + "/joined_members").get("joined").size() == 3);
+        String uri = sendFile(MediaTest.createContent(100_000));
+
+        MediaTest.citeFile(carol, TrainingRun.createRoom(carol, "Local"), uri);
+
+        waitUntil(() -> getHostedBytes() > 100_000);
+    }
+
+    @Test
+    void erasureDeletesAnUploadThatReturnedAfterItsRoom() throws Exception {
+        String uri = MediaTest.uploadFile(alice, MediaTest.createContent(1000));
+        String eventId = MediaTest.citeFile(alice, roomId, uri);
+        addReplica();
+        federation.addServer("east");
+        federation.addServer("west");
+        awaitUnarchivedUploads(0);
+        waitUntil(() -> getLogStatus("north").at("/replicas/2/current").asBoolean(false));
+        federation.addServer("member");
+        TrainingRun.joinRoom(federation.registerUser("member", "bob"), roomId, "north");
+        wipeDisk();
+        List<String> replicaNames = List.of("south", "east", "west");
+        replicaNames.forEach(federation::stopServer);
+        federation.startServer("north");
+        waitUntil(() -> catchThrowable(() -> getSummary("north")) == null
+                && getSummary("north").equals(getSummary("member")));
+
+        for (String name : replicaNames) {
+            federation.startServer(name);
+        }
+        waitUntil(() -> getDownloadStatus(uri) == 200);
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
+
+        waitUntil(() -> getDownloadStatus(uri) == 404);
+    }
+
     @Test
     void uploadBeyondTheQuotaIsReportedAndDelaysNoOther() throws Exception {
         restartWithSettings("north", "[media]", "max_file_mib = 128");
@@ -207,6 +288,10 @@ class DeadDiskTest extends FederationFixture {
         String uri = MediaTest.uploadFile(alice, content);
         MediaTest.citeFile(alice, roomId, uri);
         return uri;
+    }
+
+    private int getDownloadStatus(String uri) {
+        return assertDoesNotThrow(() -> MediaTest.downloadFile(alice, uri)).statusCode();
     }
 
     private void awaitUnarchivedUploads(int expectedCount) throws InterruptedException {
