@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.live;
 
+import org.dunmore.weft.federation.live.ParentExchange.Failure;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -201,23 +202,23 @@ final class ParentSelector {
         if (demotions.isDemoted(current, now)) {
             return now - replica.getLastBulkMillis() > current.getPeriodMillis();
         }
-        // An exchange would discard the packs that are on their way to the present parent.
-        boolean idle = !requireNonNull(current.getConnection()).isChunking()
+        Failure failure = demotions.wasDemoted(preferred)
+                ? Failure.DEMOTED
+                : preferred.equals(lastSilentParent) ? Failure.SILENT : Failure.NONE;
+        boolean hasBetterPath = selector.getPathCost(preferred) < selector.getPathCost(current)
+                || topology.getRankInSite(preferred) < topology.getRankInSite(current);
+        return switch (ParentExchange.decideExchange(current.isShared(), preferred.isShared(), failure, hasBetterPath)) {
+            case IMMEDIATE -> true;
+            case WHEN_IDLE -> isIdle(current, now) && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
+            case NEVER -> false;
+        };
+    }
+
+    private boolean isIdle(Peer current, long now) {
+        return !requireNonNull(current.getConnection()).isChunking()
                 && !replica.isReceiving()
                 && !replica.isGapReported()
-                && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS
-                && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
-        // A parent that has failed before regains its position only to save an edge between sites.
-        boolean savesEdge = current.isShared() && !preferred.isShared();
-        if (demotions.wasDemoted(preferred)) {
-            return savesEdge && idle;
-        }
-        if (!preferred.isShared()) {
-            return savesEdge || (idle && !preferred.equals(lastSilentParent));
-        }
-        return idle
-                && (selector.getPathCost(preferred) < selector.getPathCost(current)
-                        || topology.getRankInSite(preferred) < topology.getRankInSite(current));
+                && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS;
     }
 
     private void setParent(Peer peer, long now) {
