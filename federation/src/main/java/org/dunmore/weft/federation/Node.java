@@ -140,7 +140,7 @@ public final class Node implements Protocol, RoomGateway {
         replicator = new Replicator(
                 context,
                 peers,
-                replica -> new TreeDissemination(context, peers, replica),
+                TreeDissemination.createFactory(context, peers),
                 ownEvents::startDelivery,
                 roomId -> getRecovery().isReady(roomId));
         recovery = new RoomRecovery(context, new RecoveryNetwork(scheduler, peers, replicator));

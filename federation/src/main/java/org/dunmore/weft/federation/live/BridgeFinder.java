@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * member at a time repairs it.
  */
 final class BridgeFinder {
-    private static final long RENEWAL_MILLIS = 2 * ConnectionPlanner.LEASE_MILLIS / 3;
     private static final long PROBE_DELAY_MILLIS = 1000;
     private static final long BRIDGE_MILLIS = 4000;
 
@@ -27,15 +26,22 @@ final class BridgeFinder {
 
     private final Scheduler scheduler;
     private final ConnectionPlanner planner;
+    private final DialRequests dials;
     private final RoomReplica replica;
     private final PresenceMap presence;
     private final double jitter;
     private @Nullable Peer bridge;
     private long bridgeEndMillis;
 
-    BridgeFinder(Scheduler scheduler, ConnectionPlanner planner, RoomReplica replica, PresenceMap presence) {
+    BridgeFinder(
+            Scheduler scheduler,
+            ConnectionPlanner planner,
+            DialRequests dials,
+            RoomReplica replica,
+            PresenceMap presence) {
         this.scheduler = scheduler;
         this.planner = planner;
+        this.dials = dials;
         this.replica = replica;
         this.presence = presence;
         jitter = scheduler.drawFraction();
@@ -69,9 +75,9 @@ final class BridgeFinder {
             // A relay's route to a member that the cut has taken is stale, and an urgent dial would seek other relays.
             boolean relayed = bridge.isOverWan() && bridge.getAddresses().isEmpty();
             boolean optional = !bridge.isSoleContact() && (relayed || isPresent(bridge) || planner.isLinkFull(bridge));
-            planner.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
+            dials.requestConnection(bridge, optional ? DialPriority.FIRST_LAZY : DialPriority.REQUIRED);
         }
-        return Math.min(nextMillis, now + RENEWAL_MILLIS);
+        return bridge != null && now < bridgeEndMillis ? Math.min(nextMillis, bridgeEndMillis) : nextMillis;
     }
 
     /** A fetch of live events continues without the bridge, and its lease of up to 300 s would delay the other candidates. */
@@ -114,7 +120,7 @@ final class BridgeFinder {
             } else if (reached) {
                 candidates.add(member);
             } else {
-                planner.requestProbe(member, DialPriority.SEARCH);
+                dials.requestProbe(member, DialPriority.SEARCH);
             }
         }
         return nextMillis;
@@ -137,7 +143,7 @@ final class BridgeFinder {
             if (wasReachedSince(member, outageMillis)) {
                 reached.add(member);
             } else if (isCheapToProbe(member)) {
-                planner.requestProbe(member, DialPriority.SEARCH);
+                dials.requestProbe(member, DialPriority.SEARCH);
             }
         }
         // If the cut divides the site, only a member that failed too is likely to be on its other side.

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -35,7 +34,7 @@ final class HealCheck {
     private record LogSample(int length, long lastAppendMillis, long timeMillis) {}
 
     private final RoomReplica replica;
-    private final ConnectionPlanner planner;
+    private final DialRequests dials;
     private final RoomTopology topology;
     private final Demotions demotions;
     private final ParentSelector selector;
@@ -58,13 +57,13 @@ final class HealCheck {
 
     HealCheck(
             RoomReplica replica,
-            ConnectionPlanner planner,
+            DialRequests dials,
             RoomTopology topology,
             Demotions demotions,
             ParentSelector selector,
             boolean metered) {
         this.replica = replica;
-        this.planner = planner;
+        this.dials = dials;
         this.topology = topology;
         this.demotions = demotions;
         this.selector = selector;
@@ -113,12 +112,12 @@ final class HealCheck {
         long urgentMillis =
                 startMillis + (1L + (long) rejectedTargets.size() * rejectedTargets.size()) * target.getPeriodMillis();
         if (now >= urgentMillis && isUrgent(target)) {
-            planner.requestConnection(target, DialPriority.REQUIRED);
+            dials.requestConnection(target, DialPriority.REQUIRED);
         } else if (!higherMembers.isEmpty() && hasReturned(higherMembers.getFirst())) {
             // A relay may deliver some events and withhold the rest. The side without the root checks that.
-            planner.requestConnection(target, DialPriority.FIRST_LAZY);
+            dials.requestConnection(target, DialPriority.FIRST_LAZY);
         }
-        return Math.min(now < urgentMillis ? urgentMillis : Scheduler.NEVER, now + ConnectionPlanner.LEASE_MILLIS / 2);
+        return now < urgentMillis ? urgentMillis : Scheduler.NEVER;
     }
 
     private void recordReturns(Map<Peer, PresenceMap.Absence> currentAbsences, long now) {

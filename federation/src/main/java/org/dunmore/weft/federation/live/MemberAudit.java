@@ -37,6 +37,7 @@ public final class MemberAudit {
     private final NodeContext context;
     private final PeerManager peers;
     private final Replicator replicator;
+    private final PeerChangeDetector changeDetector;
     private final long startMillis;
     /** When each peer's last audit connected, or else when it was first seen connected. */
     private final Map<Peer, Long> auditedMillis = new HashMap<>();
@@ -49,6 +50,7 @@ public final class MemberAudit {
         this.context = context;
         this.peers = peers;
         this.replicator = replicator;
+        changeDetector = new PeerChangeDetector(peers, replicator);
         startMillis = context.scheduler().getNow();
         lastIdleAuditMillis = startMillis;
     }
@@ -56,6 +58,7 @@ public final class MemberAudit {
     public void scheduleAudit() {
         Scheduler scheduler = context.scheduler();
         scheduler.scheduleAction(scheduler.getNow() + MIN_POLL_MILLIS + scheduler.drawRandom(MIN_POLL_MILLIS), () -> {
+            changeDetector.wakeAffectedRooms(scheduler.getNow());
             updateTargets(scheduler.getNow());
             scheduleAudit();
         });

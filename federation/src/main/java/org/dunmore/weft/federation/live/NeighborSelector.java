@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.federation.catchup.GapSize;
-import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -18,7 +17,7 @@ final class NeighborSelector {
 
     private final RoomReplica replica;
     private final PeerManager peers;
-    private final ConnectionPlanner planner;
+    private final DialRequests dials;
     private final RoomTopology topology;
     private final Demotions demotions;
     private List<Peer> usableCandidates = List.of();
@@ -29,12 +28,13 @@ final class NeighborSelector {
     /** The room's length at the last update that had a parent, or else at the first update. */
     private int lengthWithParent = Integer.MAX_VALUE;
 
-    NeighborSelector(RoomReplica replica, PeerManager peers, RoomTopology topology, Demotions demotions) {
+    NeighborSelector(
+            RoomReplica replica, PeerManager peers, DialRequests dials, RoomTopology topology, Demotions demotions) {
         this.replica = replica;
         this.peers = peers;
         this.topology = topology;
         this.demotions = demotions;
-        planner = peers.getPlanner();
+        this.dials = dials;
     }
 
     /** Returns the first three of {@link #getUsableCandidates}. */
@@ -77,7 +77,7 @@ final class NeighborSelector {
             if (candidate.isUnreachable()) {
                 failed.add(candidate);
             } else if (candidate.getDistanceClass() < 0) {
-                planner.requestProbe(candidate, DialPriority.REQUIRED);
+                dials.requestProbe(candidate, DialPriority.REQUIRED);
                 probeCount++;
             } else if (!replica.isSuspended(candidate) && !(skipsOverdue && ParentSearch.isLate(candidate))) {
                 usable.add(candidate);
@@ -89,7 +89,7 @@ final class NeighborSelector {
         boolean orphaned = usable.stream().allMatch(peer -> demotions.isDemoted(peer, now));
         DialPriority parentPriority = getParentPriority();
         if (orphaned && !failed.isEmpty()) {
-            planner.prioritizePeer(failed.getFirst());
+            dials.prioritizePeer(failed.getFirst());
         }
         for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
             // The top server of a site must find a candidate in it before a gap starts to cross from another site.
@@ -97,7 +97,7 @@ final class NeighborSelector {
                     ? topology.getRankInSite(candidate) < RoomTopology.GATEWAY_COUNT
                     : nearCount == 0 && candidate.getDistanceClass() == 0;
             if (likelyParent || topology.getRankInSite(candidate) < 2 * RoomTopology.GATEWAY_COUNT) {
-                planner.requestProbe(candidate, likelyParent ? parentPriority : lazyPriority);
+                dials.requestProbe(candidate, likelyParent ? parentPriority : lazyPriority);
             }
         }
 
@@ -118,7 +118,7 @@ final class NeighborSelector {
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
-            planner.requestConnection(neighbor, lazyPriority);
+            dials.requestConnection(neighbor, lazyPriority);
             if (!neighbor.isConnected() && neighbor.isOverWan()) {
                 // Every room gets its first lazy link before any gets a second.
                 break;

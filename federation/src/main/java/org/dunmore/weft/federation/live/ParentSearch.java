@@ -27,7 +27,7 @@ final class ParentSearch {
     private static final int MAX_FAILOVER_DIALS = 6;
 
     private final RoomReplica replica;
-    private final ConnectionPlanner planner;
+    private final DialRequests dials;
     private final RoomTopology topology;
     private final NeighborSelector selector;
     private final Demotions demotions;
@@ -40,12 +40,12 @@ final class ParentSearch {
 
     ParentSearch(
             RoomReplica replica,
-            ConnectionPlanner planner,
+            DialRequests dials,
             RoomTopology topology,
             NeighborSelector selector,
             Demotions demotions) {
         this.replica = replica;
-        this.planner = planner;
+        this.dials = dials;
         this.topology = topology;
         this.selector = selector;
         this.demotions = demotions;
@@ -65,8 +65,8 @@ final class ParentSearch {
 
     /** A pong does not wake the room, so a new search is polled often. */
     long getNextPollMillis(long now) {
-        long maxMillis = connecting.isEmpty() ? ConnectionPlanner.LEASE_MILLIS / 2 : POLL_MILLIS;
-        return now + Math.clamp((now - startMillis) / 4, POLL_MILLIS / 16, maxMillis);
+        long delayMillis = Math.max((now - startMillis) / 4, POLL_MILLIS / 16);
+        return now + (connecting.isEmpty() ? delayMillis : Math.min(delayMillis, POLL_MILLIS));
     }
 
     void endSearch() {
@@ -101,8 +101,8 @@ final class ParentSearch {
                 overdue = false;
             }
         }
-        connecting.forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
-        connecting.stream().findFirst().ifPresent(planner::prioritizePeer);
+        connecting.forEach(peer -> dials.requestConnection(peer, DialPriority.REQUIRED));
+        connecting.stream().findFirst().ifPresent(dials::prioritizePeer);
         return null;
     }
 
@@ -155,7 +155,7 @@ final class ParentSearch {
         }
         likelyOptions.stream()
                 .limit(MAX_FAILOVER_DIALS)
-                .forEach(peer -> planner.requestConnection(peer, DialPriority.REQUIRED));
+                .forEach(peer -> dials.requestConnection(peer, DialPriority.REQUIRED));
         return null;
     }
 

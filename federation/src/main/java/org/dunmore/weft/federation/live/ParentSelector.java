@@ -1,10 +1,10 @@
 package org.dunmore.weft.federation.live;
 
-import org.dunmore.weft.federation.live.ParentExchange.Failure;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.live.ParentExchange.Failure;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
@@ -29,6 +29,7 @@ final class ParentSelector {
 
     private final String serverName;
     private final PeerManager peers;
+    private final DialRequests dials;
     private final RoomReplica replica;
     private final RoomTopology topology;
     private final Demotions demotions;
@@ -42,6 +43,7 @@ final class ParentSelector {
     private @Nullable Peer lastSilentParent;
     private @Nullable Peer parent;
     private long parentSinceMillis;
+    private long pongCheckMillis;
 
     /** A neighbor that has won a trial, and how many events the parent had delivered by then. */
     private @Nullable Peer challenger;
@@ -49,14 +51,20 @@ final class ParentSelector {
     private long parentEventCount;
 
     ParentSelector(
-            String serverName, PeerManager peers, RoomReplica replica, RoomTopology topology, Demotions demotions) {
+            String serverName,
+            PeerManager peers,
+            DialRequests dials,
+            RoomReplica replica,
+            RoomTopology topology,
+            Demotions demotions) {
         this.serverName = serverName;
         this.peers = peers;
+        this.dials = dials;
         this.replica = replica;
         this.topology = topology;
         this.demotions = demotions;
-        selector = new NeighborSelector(replica, peers, topology, demotions);
-        search = new ParentSearch(replica, peers.getPlanner(), topology, selector, demotions);
+        selector = new NeighborSelector(replica, peers, dials, topology, demotions);
+        search = new ParentSearch(replica, dials, topology, selector, demotions);
         saturation = new SaturationDetector(replica);
     }
 
@@ -91,9 +99,11 @@ final class ParentSelector {
             return search.getNextPollMillis(now);
         }
         search.endSearch();
-        return selector.isSettled(parent) && challenger == null
-                ? Scheduler.NEVER
-                : now + ConnectionPlanner.LEASE_MILLIS / 2;
+        return now < pongCheckMillis ? pongCheckMillis : Scheduler.NEVER;
+    }
+
+    boolean isSettled() {
+        return selector.isSettled(parent) && challenger == null;
     }
 
     void clearParent() {
@@ -180,7 +190,7 @@ final class ParentSelector {
                 .findFirst()
                 .orElse(neighbors.isEmpty() ? current : neighbors.getFirst());
         if (demoted && !demotions.isDemoted(preferred, now)) {
-            peers.getPlanner().requestConnection(preferred, DialPriority.REQUIRED);
+            dials.requestConnection(preferred, DialPriority.REQUIRED);
         }
         Connection connection = preferred.getConnection();
         if (preferred.equals(current) || connection == null || !isWorthExchanging(current, preferred, now)) {
@@ -191,6 +201,7 @@ final class ParentSelector {
             return preferred;
         }
         connection.checkAlive(0);
+        pongCheckMillis = now + ConnectionPlanner.LEASE_MILLIS / 2;
         return null;
     }
 
@@ -207,7 +218,8 @@ final class ParentSelector {
                 : preferred.equals(lastSilentParent) ? Failure.SILENT : Failure.NONE;
         boolean hasBetterPath = selector.getPathCost(preferred) < selector.getPathCost(current)
                 || topology.getRankInSite(preferred) < topology.getRankInSite(current);
-        return switch (ParentExchange.decideExchange(current.isShared(), preferred.isShared(), failure, hasBetterPath)) {
+        return switch (ParentExchange.decideExchange(
+                current.isShared(), preferred.isShared(), failure, hasBetterPath)) {
             case IMMEDIATE -> true;
             case WHEN_IDLE -> isIdle(current, now) && now - preferred.getReachableSinceMillis() > SETTLE_MILLIS;
             case NEVER -> false;

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.catchup.GapSize;
-import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -25,11 +24,11 @@ final class SiteContacts {
         long leaseEndMillis = Scheduler.DISTANT_PAST;
     }
 
-    private final ConnectionPlanner planner;
+    private final DialRequests dials;
     private Map<Peer, Contact> contacts = Map.of();
 
-    SiteContacts(ConnectionPlanner planner) {
-        this.planner = planner;
+    SiteContacts(DialRequests dials) {
+        this.dials = dials;
     }
 
     boolean isLinked(Peer peer, long now) {
@@ -61,7 +60,7 @@ final class SiteContacts {
                 contacts.put(peer, contact);
                 if (largeGapPending || GapSize.isLarge(room, contact.lengthWhenConnected)) {
                     contact.leaseEndMillis = now + LEASE_MILLIS;
-                    planner.requestConnection(peer, DialPriority.GAP);
+                    dials.requestConnection(peer, DialPriority.GAP);
                 }
                 anyLinked |= now < contact.leaseEndMillis;
             }

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import java.util.function.Function;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Dissemination;
@@ -26,6 +26,7 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
 public final class TreeDissemination implements Dissemination {
     private final RoomReplica replica;
     private final PeerManager peers;
+    private final DialRequests dials;
     private final Scheduler scheduler;
     private final boolean metered;
     private final ParentSelector selector;
@@ -36,30 +37,39 @@ public final class TreeDissemination implements Dissemination {
     private final RoomTopology topology;
     private final HealCheck healCheck;
     private final SiteContacts contacts;
+    private boolean stable;
 
     /** For each other site, the last child that delivered events which the accepted one had not. */
     private final List<Peer> provenChildren = new ArrayList<>();
 
-    public TreeDissemination(NodeContext context, PeerManager peers, RoomReplica replica) {
+    /** Returns the factory for all trees of one server. */
+    public static Function<RoomReplica, Dissemination> createFactory(NodeContext context, PeerManager peers) {
+        DialRenewer renewer = new DialRenewer(context.scheduler(), peers.getPlanner());
+        return replica -> new TreeDissemination(context, peers, new DialRequests(renewer), replica);
+    }
+
+    private TreeDissemination(NodeContext context, PeerManager peers, DialRequests dials, RoomReplica replica) {
+        this.dials = dials;
         this.replica = replica;
         this.peers = peers;
         scheduler = context.scheduler();
         metered = context.settings().metered();
-        ConnectionPlanner planner = peers.getPlanner();
         Peer self = peers.getDirectory().getPeer(context.getServerName());
         demotions = new Demotions(replica, peers);
         topology = new RoomTopology(replica, peers.getDirectory(), self, demotions);
-        selector = new ParentSelector(self.getName(), peers, replica, topology, demotions);
+        selector = new ParentSelector(self.getName(), peers, dials, replica, topology, demotions);
         presence = new PresenceMap(context.scheduler(), replica, self);
         indirectPresence = new IndirectPresence(context.scheduler(), replica, presence);
-        bridgeFinder = new BridgeFinder(context.scheduler(), planner, replica, presence);
-        healCheck = new HealCheck(replica, planner, topology, demotions, selector, metered);
-        contacts = new SiteContacts(planner);
+        bridgeFinder = new BridgeFinder(context.scheduler(), peers.getPlanner(), dials, replica, presence);
+        healCheck = new HealCheck(replica, dials, topology, demotions, selector, metered);
+        contacts = new SiteContacts(dials);
     }
 
     @Override
     public long updateLinks(long now) {
-        if (!replica.isJoined()) {
+        if (!replica.isJoined() || replica.getRoom().isDeleted()) {
+            dials.commitRequests();
+            stable = true;
             selector.clearParent();
             replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
             return Scheduler.NEVER;
@@ -81,9 +91,23 @@ public final class TreeDissemination implements Dissemination {
         if (!Objects.equals(formerTarget, healCheck.getTarget())) {
             setLinkModes(now);
         }
-        return contactsLinked || !presence.getAbsences().isEmpty()
-                ? Math.min(nextMillis, now + ConnectionPlanner.LEASE_MILLIS / 2)
-                : nextMillis;
+        dials.commitRequests();
+        stable = !contactsLinked
+                && dials.isEmpty()
+                && selector.isSettled()
+                && presence.getAbsences().isEmpty()
+                && healCheck.getTarget() == null
+                && replica.getMembers().stream()
+                        .noneMatch(member -> member.isUnreachable() || demotions.isDemoted(member, now))
+                && replica.getLinks().stream()
+                        .allMatch(link ->
+                                link.getState().isEager() == link.getState().isTreeEdge());
+        return nextMillis;
+    }
+
+    @Override
+    public boolean isStable() {
+        return stable;
     }
 
     @Override

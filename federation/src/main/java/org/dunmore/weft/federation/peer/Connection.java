@@ -1,10 +1,12 @@
 package org.dunmore.weft.federation.peer;
 
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -75,6 +77,7 @@ public final class Connection {
     final boolean outbound;
     final long openedMillis;
     final Liveness liveness;
+    final Set<RoomId> retainingRoomIds = new ObjectOpenHashSet<>(0);
     long lastUsedMillis;
     long sentDirectoryDigest;
     long receivedDirectoryDigest;
@@ -209,6 +212,13 @@ public final class Connection {
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
     public long getCongestionMillis() {
         return liveness.getCongestionMillis();
+    }
+
+    /** Sets whether the room {@code roomId} keeps the connection from becoming idle. */
+    public void setRetained(RoomId roomId, boolean retained) {
+        if (retained ? retainingRoomIds.add(roomId) : retainingRoomIds.remove(roomId)) {
+            markUsed();
+        }
     }
 
     /** Keeps the connection from being closed as idle. */

@@ -25,7 +25,6 @@ final class Heartbeats {
     private static final double PING_ROUNDS_PER_SECOND = 0.1;
 
     private static final long IDLE_TIMEOUT_MILLIS = 120_000;
-    /** Longer than the 30 s in which a room renews the use of its links. */
     private static final long LAN_IDLE_TIMEOUT_MILLIS = 40_000;
 
     private static final int MANY_CONNECTIONS_COUNT = 32;
@@ -58,7 +57,9 @@ final class Heartbeats {
             long timeoutMillis = hasMany && isCheapToReopen(connection.getPeer(), settings.metered())
                     ? LAN_IDLE_TIMEOUT_MILLIS
                     : IDLE_TIMEOUT_MILLIS;
-            if (connections.size() > MIN_CONNECTION_COUNT && now - connection.lastUsedMillis > timeoutMillis) {
+            if (connections.size() > MIN_CONNECTION_COUNT
+                    && connection.retainingRoomIds.isEmpty()
+                    && now - connection.lastUsedMillis > timeoutMillis) {
                 connection.close(false, "unused for " + timeoutMillis + " ms");
             }
         }

@@ -8,6 +8,9 @@ public interface Dissemination {
     /** Sets link modes and demands connections. Returns when to call again if nothing changes. */
     long updateLinks(long now);
 
+    /** Returns whether the last update left nothing that the passage of time alone could change. */
+    boolean isStable();
+
     /** Records a change in a member's reachability, distance or descriptor. */
     void handleMemberChanged();
 

@@ -111,6 +111,7 @@ public final class RoomLink {
         closeStreams();
         Connection connection = state.getConnection();
         if (connection != null) {
+            connection.setRetained(roomId, false);
             connection.sendMessage(new UnknownRoom(roomId));
         }
     }
@@ -161,9 +162,7 @@ public final class RoomLink {
             return Math.min(pausedUntilMillis, headsDueMillis);
         }
         advertiser.sendRequests(connection, state.getOwnMode());
-        if (state.getMode() != LinkMode.NONE || subscription.getInbound() != null) {
-            connection.markUsed();
-        }
+        connection.setRetained(roomId, state.getMode() != LinkMode.NONE || subscription.getInbound() != null);
         sender.removalNotice.examineTips(connection);
         sender.wakeOutbound();
         long nextMillis = Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps one room in step with the other servers that are in it. */
 public final class RoomReplica {
-    private static final long IDLE_INTERVAL_MILLIS = 30_000;
+    private static final long EMPTY_ROOM_POLL_MILLIS = 30_000;
 
     /** The decisions about a replica that its owner makes. */
     interface Owner {
@@ -294,6 +294,8 @@ public final class RoomReplica {
     }
 
     void discardLinks() {
+        // Withdraws the dial requests of a deleted room.
+        dissemination.updateLinks(scheduler.getNow());
         List.copyOf(links.values()).forEach(RoomLink::discardLink);
     }
 
@@ -341,9 +343,12 @@ public final class RoomReplica {
     }
 
     private long updateDissemination(long now) {
-        long nextMillis = Math.min(now + IDLE_INTERVAL_MILLIS, dissemination.updateLinks(now));
-        timer.recordDisseminationUpdate(nextMillis, now);
-        return nextMillis;
+        TreeSchedule schedule = timer.treeSchedule;
+        if (schedule.isDue(room.getLength(), now)) {
+            schedule.recordUpdate(dissemination.updateLinks(now), dissemination.isStable(), room.getLength(), now);
+        }
+        timer.recordFullUpdate(now);
+        return room.getLength() == 0 ? now + EMPTY_ROOM_POLL_MILLIS : schedule.getDueMillis();
     }
 
     /** Returns when this server last resumed after a pause or a full disk, which delay events through no fault of a source. */
@@ -369,8 +374,8 @@ public final class RoomReplica {
             discardLinks();
             return;
         }
-        boolean fullUpdate = now >= timer.getDisseminationDueMillis();
-        long nextMillis = fullUpdate ? updateDissemination(now) : timer.getDisseminationDueMillis();
+        boolean fullUpdate = now >= timer.getFullUpdateMillis();
+        long nextMillis = fullUpdate ? updateDissemination(now) : timer.getFullUpdateMillis();
         List<RoomLink> currentLinks = new ArrayList<>(fullUpdate ? links.values() : activeLinks);
         boolean gapReported = isGapReported();
         if (shared.isStorageAvailable()

@@ -8,16 +8,18 @@ final class UpdateTimer {
     /** How often a room is examined while a transfer runs or events are overdue. */
     static final long BUSY_INTERVAL_MILLIS = 250;
 
-    private static final long ACTIVE_DISSEMINATION_INTERVAL_MILLIS = 2000;
+    private static final long FULL_UPDATE_INTERVAL_MILLIS = 2000;
     private static final long TURN_INTERVAL_MILLIS = 10_000;
     private static final long COALESCE_MILLIS = 20;
     private static final long TICK_MILLIS = 250;
 
+    final TreeSchedule treeSchedule = new TreeSchedule();
+
     private final Scheduler scheduler;
     private final Alarm alarm;
 
-    /** New events and announcements do not change the tree, so their updates leave it alone until then. */
-    private long disseminationDueMillis;
+    /** Until then, an update visits only the active links. */
+    private long fullUpdateMillis;
 
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private long lastTurnMillis = Scheduler.DISTANT_PAST;
@@ -28,12 +30,14 @@ final class UpdateTimer {
     }
 
     void wakeNow() {
-        disseminationDueMillis = 0;
+        fullUpdateMillis = 0;
+        treeSchedule.recordChange(scheduler.getNow());
         alarm.wakeNow();
     }
 
     void wakeSoon() {
-        disseminationDueMillis = 0;
+        fullUpdateMillis = 0;
+        treeSchedule.recordChange(scheduler.getNow());
         alarm.wakeAfter(COALESCE_MILLIS);
     }
 
@@ -68,12 +72,11 @@ final class UpdateTimer {
         return lastAppendMillis;
     }
 
-    long getDisseminationDueMillis() {
-        return disseminationDueMillis;
+    long getFullUpdateMillis() {
+        return fullUpdateMillis;
     }
 
-    /** Records that the tree was recomputed, and that it asks for the next update at {@code nextMillis}. */
-    void recordDisseminationUpdate(long nextMillis, long now) {
-        disseminationDueMillis = Math.min(nextMillis, now + ACTIVE_DISSEMINATION_INTERVAL_MILLIS);
+    void recordFullUpdate(long now) {
+        fullUpdateMillis = Math.min(treeSchedule.getDueMillis(), now + FULL_UPDATE_INTERVAL_MILLIS);
     }
 }

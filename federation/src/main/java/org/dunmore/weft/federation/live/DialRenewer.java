@@ -1,0 +1,52 @@
+package org.dunmore.weft.federation.live;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.peer.ConnectionPlanner;
+import org.dunmore.weft.federation.peer.DialPriority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** Renews the planner's leases for all rooms, once for each distinct request, so that no room needs a timer for that. */
+final class DialRenewer {
+    enum Kind {
+        CONNECTION,
+        PROBE,
+        PRIORITIZATION
+    }
+
+    record Request(Kind kind, Peer peer, DialPriority priority) {}
+
+    private final ConnectionPlanner planner;
+    private final Alarm alarm;
+    private final Map<Request, Integer> referenceCounts = new LinkedHashMap<>();
+
+    DialRenewer(Scheduler scheduler, ConnectionPlanner planner) {
+        this.planner = planner;
+        alarm = new Alarm(scheduler, () -> List.copyOf(referenceCounts.keySet()).forEach(this::submitRequest));
+    }
+
+    void replaceRequests(List<Request> formerRequests, List<Request> requests) {
+        for (Request request : requests) {
+            referenceCounts.merge(request, 1, Integer::sum);
+            submitRequest(request);
+        }
+        for (Request request : formerRequests) {
+            referenceCounts.merge(request, -1, Integer::sum);
+            referenceCounts.remove(request, 0);
+        }
+    }
+
+    private void submitRequest(Request request) {
+        switch (request.kind) {
+            case CONNECTION -> planner.requestConnection(request.peer, request.priority);
+            case PROBE -> planner.requestProbe(request.peer, request.priority);
+            case PRIORITIZATION -> planner.prioritizePeer(request.peer);
+        }
+        if (!request.peer.isConnected()) {
+            alarm.wakeAfter(ConnectionPlanner.LEASE_MILLIS / 2);
+        }
+    }
+}

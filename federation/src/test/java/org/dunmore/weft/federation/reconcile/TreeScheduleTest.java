@@ -1,0 +1,44 @@
+package org.dunmore.weft.federation.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TreeScheduleTest {
+    private final TreeSchedule schedule = new TreeSchedule();
+
+    @ParameterizedTest
+    @CsvSource(useHeadersInDisplayName = true, textBlock = """
+            stable, update at, new events, elapsed,  expected
+            true,   0,         0,          86400000, false
+            true,   0,         15,         86400000, false
+            true,   0,         16,         0,        true
+            false,  0,         1,          0,        true
+            false,  0,         0,          1499,     false
+            false,  0,         0,          1500,     true
+            false,  20000,     0,          4999,     false
+            false,  20000,     0,          5000,     true
+            false,  3600000,   0,          11999,    false
+            false,  3600000,   0,          12000,    true
+            """)
+    void updateIsDueByGrowthOrByTheAgeOfTheLastChange(
+            boolean isStable, long updateMillis, int newEventCount, long elapsedMillis, boolean expected) {
+        schedule.recordChange(0);
+        schedule.recordUpdate(Scheduler.NEVER, isStable, 100, updateMillis);
+
+        assertThat(schedule.isDue(100 + newEventCount, updateMillis + elapsedMillis))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void stableTreeIsDueAtItsDeadlineOrAfterAChange() {
+        schedule.recordUpdate(700, true, 100, 0);
+        assertThat(schedule.getDueMillis()).isEqualTo(700);
+
+        schedule.recordChange(300);
+        assertThat(schedule.isDue(100, 300)).isTrue();
+    }
+}
