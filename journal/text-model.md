@@ -28,3 +28,14 @@ Sizes are fractions of the text. "Prose" is 0.9 MB of this project's documents, 
 The receiver bears the memory, so it offers the model, in a field of `Credit` that earlier releases skip. It decodes in slices of the peer's fair share, so a costly pack delays only its sender.
 
 The first form modeled every pack, and `DensePackTest` showed that transfers over short contacts no longer resumed within a pack. A pack that takes over 2 s now stays dense.
+
+## Gain by itself
+
+Two real servers, 120,000 new messages a side, 2 Mbit/s, 100 ms and 0.5% loss. The runs alternated on 32 cores at a load average of 51 to 76.
+
+| | Heal, s | Bytes both ways, MB | Peak resident memory, MiB |
+|---|---|---|---|
+| bzip2 | 16.3, 16.5, 16.7 | 7.6, 7.6, 7.5 | 227 to 234 |
+| The model | 16.1, 14.2, 14.7 | 6.3, 6.5, 6.6 | 241 to 244 |
+
+The first run saved bytes but no time. A source encodes a pack only after it has written the one before, so the link probably idles when the encoder lacks CPU.

@@ -122,3 +122,19 @@ test("a change of the language reaches the rows of the open room", async () => {
   await clickButton(page, "Français");
   await page.locator(".message").getByText(FRENCH.remove).waitFor();
 });
+
+test("a temporary password is replaced at the first login", async () => {
+  const [server] = pages.cluster.servers;
+  await fetch(`${server.admin_url}/_weft/admin/v1/users`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${server.admin_token}` },
+    body: JSON.stringify({ username: "imported", password: "printed on paper", temporary_password: true }),
+  });
+  const page = await pages.openPage(server.client_url);
+  await submitLogin(page, "imported", "printed on paper");
+  await page.getByLabel("New password").fill(PASSWORD);
+  await clickButton(page, "Change password");
+  await page.getByText("You are in no room yet.").waitFor();
+  const user = await pages.cluster.logInUser(0, "imported");
+  assert.deepEqual(Object.keys(await user.callApi("GET", "/account/whoami")), ["user_id", "device_id"]);
+});

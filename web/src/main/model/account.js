@@ -32,10 +32,21 @@ function explainPasswordError(error, refusalStatus, refusalKey) {
 /**
  * @param {string} user
  * @param {string} password
+ * @param {string} [newPassword] replaces a temporary password
+ * @returns {Promise<boolean>} whether the login must be repeated with `newPassword`
  */
-export async function logIn(user, password) {
+export async function logIn(user, password, newPassword) {
   try {
-    startSession(await callApi("POST", "/login", { ...createCredentials(user, password), ...DEVICE_OPTIONS }));
+    const auth = createCredentials(user, password);
+    const login = await callApi("POST", "/login", { ...auth, ...DEVICE_OPTIONS });
+    const options = { accessToken: login.access_token };
+    if ((await callApi("GET", "/account/whoami", undefined, options))["org.dunmore.weft.temporary_password"]) {
+      // The change of the password logs this device out.
+      if (!newPassword) return true;
+      await callApi("POST", "/account/password", { new_password: newPassword, auth }, options);
+    }
+    startSession(login);
+    return false;
   } catch (error) {
     throw explainPasswordError(error, 403, "wrongLogin");
   }

@@ -43,11 +43,12 @@ export function encodePath(literals, ...values) {
  * @param {string} method
  * @param {string} path relative to the Matrix client API, unless it starts with /_
  * @param {object} [body]
- * @param {{idleTimeoutMillis?: number, controller?: AbortController, returnsBlob?: boolean}} [options]
+ * @param {{idleTimeoutMillis?: number, controller?: AbortController, returnsBlob?: boolean, accessToken?: string}} [options]
  * @returns {Promise<any>}
  */
 export async function callApi(method, path, body, options = {}) {
   const { idleTimeoutMillis = DEFAULT_IDLE_TIMEOUT_MILLIS, controller = new AbortController() } = options;
+  const accessToken = options.accessToken ?? session?.access_token;
   let timer = 0;
   const restartTimer = () => {
     clearTimeout(timer);
@@ -59,7 +60,7 @@ export async function callApi(method, path, body, options = {}) {
     restartTimer();
     response = await fetch(path.startsWith("/_") ? path : `/_matrix/client/v3${path}`, {
       method,
-      headers: session ? { authorization: `Bearer ${session.access_token}` } : {},
+      headers: accessToken ? { authorization: `Bearer ${accessToken}` } : {},
       body: body ? JSON.stringify(body) : null,
       cache: "no-store",
       signal: controller.signal,

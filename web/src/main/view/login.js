@@ -6,9 +6,13 @@ import { h, useState } from "./preact.js";
 
 export function LoginForm() {
   const [isRegistering, setRegistering] = useState(false);
+  const [needsNewPassword, setNeedsNewPassword] = useState(false);
+  const loginLabel = needsNewPassword ? "changePassword" : "logIn";
   /** @param {Record<string, string>} fields */
-  const submitForm = ({ user, password, token }) =>
-    isRegistering ? registerUser(user.trim(), password, token.trim()) : logIn(user.trim(), password);
+  const submitForm = ({ user, password, token, replacement }) =>
+    isRegistering
+      ? registerUser(user.trim(), password, token.trim())
+      : logIn(user.trim(), password, replacement).then(setNeedsNewPassword);
   return h(
     "main",
     { id: "login" },
@@ -17,7 +21,7 @@ export function LoginForm() {
     logoutNoticeKey && h("p", { class: "note warning", role: "status" }, getText(logoutNoticeKey)),
     h(
       Form,
-      { label: isRegistering ? "createAccount" : "logIn", action: submitForm, keepsValues: true },
+      { label: isRegistering ? "createAccount" : loginLabel, action: submitForm, keepsValues: true },
       h(Field, { label: "userName", name: "user", autocomplete: "username", required: true }),
       h(Field, {
         label: "password",
@@ -26,6 +30,15 @@ export function LoginForm() {
         autocomplete: isRegistering ? "new-password" : "current-password",
         required: true,
       }),
+      needsNewPassword &&
+        !isRegistering &&
+        h(Field, {
+          label: "newPassword",
+          name: "replacement",
+          type: "password",
+          autocomplete: "new-password",
+          required: true,
+        }),
       isRegistering && h(Field, { label: "registrationToken", name: "token", autocomplete: "off" }),
     ),
     h(Button, { label: isRegistering ? "haveAccount" : "needAccount", action: () => setRegistering(!isRegistering) }),

@@ -9,6 +9,7 @@ import org.dunmore.weft.server.client.account.AccountState;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.RegistrationTokens;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.room.MembershipEndpoints;
 import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -16,7 +17,12 @@ import org.dunmore.weft.server.http.Response;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The operator's control of users and registration tokens. */
-record AccountEndpoints(Accounts accounts, Profiles profiles, RegistrationTokens tokens, String serverName) {
+record AccountEndpoints(
+        Accounts accounts,
+        Profiles profiles,
+        MembershipEndpoints memberships,
+        RegistrationTokens tokens,
+        String serverName) {
     private static final int DEFAULT_TOKEN_HOURS = 7 * 24;
 
     Response listUsers() {
@@ -27,13 +33,22 @@ record AccountEndpoints(Accounts accounts, Profiles profiles, RegistrationTokens
     }
 
     CompletableFuture<Response> createUser(Request request) {
-        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username", "password", "displayname");
+        JsonFields body = JsonFields.parseBody(request)
+                .requireOnlyProperties("username", "password", "displayname", "temporary_password");
         ObjectNode profile = Profiles.parseProfile(body);
-        return accounts.createUser(getUsername(body), body.getString("password"))
+        return accounts.createUser(
+                        getUsername(body), body.getString("password"), body.getBoolean("temporary_password", false))
                 .thenApply(userId -> {
                     profiles.initializeProfile(userId, profile);
                     return Response.fromJson(Map.of("user_id", userId));
                 });
+    }
+
+    CompletableFuture<Response> joinRoom(Request request) {
+        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username", "room");
+        return memberships
+                .joinForOperator(accounts.getExistingUserId(getUsername(body)), body.getString("room"))
+                .thenApply(_ -> Response.EMPTY_OBJECT);
     }
 
     CompletableFuture<Response> resetPassword(Request request) {

@@ -53,10 +53,12 @@ public final class AdminApi {
         AccountEndpoints accounts = new AccountEndpoints(
                 context.clientApi().getAccounts(),
                 context.clientApi().getProfiles(),
+                context.clientApi().getMembershipEndpoints(),
                 context.clientApi().getRegistrationTokens(),
                 context.server().serverName());
         api.addAsyncRoute("GET", "/users", serverLog.awaitRows(_ -> accounts.listUsers()));
         api.addAsyncRoute("POST", "/users", serverLog.awaitRowsAsync(accounts::createUser));
+        api.addAsyncRoute("POST", "/users/join", serverLog.awaitRowsAsync(accounts::joinRoom));
         api.addAsyncRoute("POST", "/users/reset_password", serverLog.awaitRowsAsync(accounts::resetPassword));
         api.addAsyncRoute("POST", "/users/suspend", serverLog.awaitRows(accounts::suspendUser));
         api.addAsyncRoute("POST", "/users/deactivate", serverLog.awaitRows(accounts::deactivateUser));

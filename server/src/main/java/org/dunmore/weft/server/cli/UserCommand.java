@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +56,71 @@ final class UserCommand {
                 printAccount(response.path("user_id").asString(), password);
             } catch (ConfigException e) {
                 spec.commandLine().getErr().println("weft: cannot add \"" + username + "\": " + e.getMessage());
+                exitStatus = 1;
+            }
+        }
+        return exitStatus;
+    }
+
+    @Command(
+            name = "import",
+            description =
+                    "Creates the accounts of a CSV file, joins them to its rooms, and prints generated passwords.")
+    int importUsers(
+            @Mixin ConfigOption config,
+            @Option(
+                            names = "--require-new-password",
+                            description = "Users must change their password before they can write.")
+                    boolean requiresNewPassword,
+            @Parameters(
+                            paramLabel = "FILE",
+                            description = "Has the column username, and optionally displayname, password and rooms.")
+                    Path file) {
+        if (readsPassword) {
+            throw new ConfigException("--password-stdin does not apply to an import; use the column \"password\"");
+        }
+        UserTable table = UserTable.readTable(file);
+        PrintWriter errors = spec.commandLine().getErr();
+        table.ignoredColumns().forEach(column -> errors.println("weft: ignoring the column \"" + column + "\""));
+        JsonClient client = JsonClient.forAdminApi(config.loadConfig());
+        int exitStatus = 0;
+        for (UserTable.Row row : table.rows()) {
+            try {
+                String password = row.password().isEmpty() ? generatePassword() : row.password();
+                Map<String, Object> account = new HashMap<>(Map.of(
+                        "username", row.username(), "password", password, "temporary_password", requiresNewPassword));
+                if (!row.displayName().isEmpty()) {
+                    account.put("displayname", row.displayName());
+                }
+                String userId = client.post("/users", account).path("user_id").asString();
+                spec.commandLine().getOut().println(row.password().isEmpty() ? userId + " " + password : userId);
+                exitStatus |= joinRooms(client, userId, row.rooms());
+            } catch (ConfigException e) {
+                errors.println(
+                        "weft: row " + row.number() + ": cannot add \"" + row.username() + "\": " + e.getMessage());
+                exitStatus = 1;
+            }
+        }
+        return exitStatus;
+    }
+
+    @Command(name = "join", description = "Joins a user to rooms that are public or have invited them.")
+    int joinUser(
+            @Mixin ConfigOption config,
+            @Parameters(paramLabel = "USERNAME", index = "0") String username,
+            @Parameters(paramLabel = "ROOM", index = "1..*", arity = "1..*") List<String> rooms) {
+        return joinRooms(JsonClient.forAdminApi(config.loadConfig()), username, rooms);
+    }
+
+    private int joinRooms(JsonClient client, String user, List<String> rooms) {
+        int exitStatus = 0;
+        for (String room : rooms) {
+            try {
+                client.post("/users/join", Map.of("username", user, "room", room));
+            } catch (ConfigException e) {
+                spec.commandLine()
+                        .getErr()
+                        .println("weft: cannot join " + user + " to " + room + ": " + e.getMessage());
                 exitStatus = 1;
             }
         }
@@ -111,12 +178,16 @@ final class UserCommand {
         printAccount(username, password);
     }
 
+    private static String generatePassword() {
+        return new SecureRandom()
+                .ints(PASSWORD_LENGTH, 0, PASSWORD_ALPHABET.length())
+                .mapToObj(index -> PASSWORD_ALPHABET.substring(index, index + 1))
+                .collect(Collectors.joining());
+    }
+
     private String choosePassword() throws IOException {
         if (!readsPassword) {
-            return new SecureRandom()
-                    .ints(PASSWORD_LENGTH, 0, PASSWORD_ALPHABET.length())
-                    .mapToObj(index -> PASSWORD_ALPHABET.substring(index, index + 1))
-                    .collect(Collectors.joining());
+            return generatePassword();
         }
         String line;
         try {

@@ -43,6 +43,7 @@ public final class ClientApi {
     private final SessionRouter routes;
     private final Accounts accounts;
     private final Profiles profiles;
+    private final MembershipEndpoints membershipEndpoints;
     private final TimelineApi timeline;
     private final Reachability reachability;
     private final RoomUpgrades upgrades;
@@ -52,11 +53,11 @@ public final class ClientApi {
         router.setExceptionMapper(ClientErrors::mapException);
         router.addAlias(SessionRouter.PREFIX, "r0");
         Devices devices = new Devices(context);
-        routes = new SessionRouter(context, router, devices);
+        accounts = new Accounts(context, devices);
+        routes = new SessionRouter(context, router, devices, accounts);
         CapabilityEndpoints.addRoutes(context, routes);
         WebClient.addRoutes(router);
 
-        accounts = new Accounts(context, devices);
         registrationTokens = new RegistrationTokens(context);
         new RegistrationEndpoints(context, accounts, devices, registrationTokens).addRoutes(router);
         LoginEndpoints logins = new LoginEndpoints(context, accounts, devices);
@@ -78,7 +79,8 @@ public final class ClientApi {
         directory.addRoutes(routes);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
-        new MembershipEndpoints(routes, rooms, memberships, aliases).addRoutes();
+        membershipEndpoints = new MembershipEndpoints(routes, rooms, memberships, aliases);
+        membershipEndpoints.addRoutes();
 
         Counter stream = new Counter(context.store(), "stream");
         Filters filters = new Filters(context.store());
@@ -120,6 +122,10 @@ public final class ClientApi {
 
     private TimelineApi getTimeline() {
         return timeline;
+    }
+
+    public MembershipEndpoints getMembershipEndpoints() {
+        return membershipEndpoints;
     }
 
     public RoomView getView(Room room) {

@@ -35,6 +35,10 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Accounts {
     private static final Logger LOG = LoggerFactory.getLogger(Accounts.class);
     private static final String OPERATOR_CLIENT_ID = "operator";
+
+    /** A property of a password hash, so it follows that hash through merges and ends with it. */
+    private static final String TEMPORARY = "temporary";
+
     private static final Pattern LOCALPART = Pattern.compile("[a-z0-9._=/+-]+");
 
     private final ServerContext context;
@@ -44,6 +48,7 @@ public final class Accounts {
     private final Map<String, AccountState> statesByUser = new TreeMap<>();
     private final Map<String, LegacyReactivation> reactivationsByUser = new HashMap<>();
     private final Set<String> lockedUserIds = new TreeSet<>();
+    private final Set<String> temporaryPasswordUserIds = new TreeSet<>();
     private final UnverifiedAccounts unverifiedAccounts;
 
     private Runnable deactivationListener = () -> {};
@@ -75,6 +80,11 @@ public final class Accounts {
         String userId = account.get("user_id").stringValue();
         statesByUser.put(userId, AccountState.readFrom(account));
         reactivationsByUser.compute(userId, (_, _) -> LegacyReactivation.readFrom(account));
+        if (account.path(AccountMerge.PASSWORD_HASH).has(TEMPORARY)) {
+            temporaryPasswordUserIds.add(userId);
+        } else {
+            temporaryPasswordUserIds.remove(userId);
+        }
         if (!account.has(AccountMerge.LOCKED) || statesByUser.get(userId) != AccountState.ACTIVE) {
             lockedUserIds.remove(userId);
         } else if (lockedUserIds.add(userId)) {
@@ -89,6 +99,11 @@ public final class Accounts {
      * also succeeds without a change for an account that has returned with {@code password}.
      */
     public CompletableFuture<String> createUser(String localpart, String password) {
+        return createUser(localpart, password, false);
+    }
+
+    /** If {@code isTemporary}, the user can write to rooms only after a change of the password. */
+    public CompletableFuture<String> createUser(String localpart, String password, boolean isTemporary) {
         String userId = toUserId(localpart);
         if (hasUser(userId) && context.gateway().getRecovery().isLossSuspected()) {
             return verifyPassword(OPERATOR_CLIENT_ID, userId, password, () -> {})
@@ -101,9 +116,15 @@ public final class Accounts {
         }
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
-            insertUser(AccountMerge.addGrant(createAccount(userId), devices.getLogId()), passwordHash);
+            insertUser(
+                    AccountMerge.addGrant(createAccount(userId), devices.getLogId()),
+                    isTemporary ? passwordHash.put(TEMPORARY, true) : passwordHash);
             return userId;
         });
+    }
+
+    public boolean hasTemporaryPassword(String userId) {
+        return temporaryPasswordUserIds.contains(userId);
     }
 
     /** Sets a password for the operator, ends a lock, and logs out all devices of the user. It works on a full disk. */
@@ -327,7 +348,7 @@ public final class Accounts {
         return JsonFields.createObject().put("user_id", userId);
     }
 
-    private String getExistingUserId(String localpart) {
+    public String getExistingUserId(String localpart) {
         String userId = toUserId(localpart);
         if (!hasUser(userId)) {
             throw MatrixException.createNotFoundError("user " + userId + " does not exist");

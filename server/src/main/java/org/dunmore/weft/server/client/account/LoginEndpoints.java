@@ -14,6 +14,7 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Login, logout, password changes and device management. */
@@ -69,7 +70,11 @@ public final class LoginEndpoints {
                 "/account/whoami",
                 (_, session) -> Response.fromJson(JsonFields.createObject()
                         .put("user_id", session.userId())
-                        .put("device_id", session.deviceId())));
+                        .put("device_id", session.deviceId())
+                        .setAll(
+                                accounts.hasTemporaryPassword(session.userId())
+                                        ? Map.of("org.dunmore.weft.temporary_password", BooleanNode.TRUE)
+                                        : Map.of())));
         routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
         routes.addRoute("POST", "/logout", (_, session) -> {
             devices.deleteDevice(session.userId(), session.deviceId());
@@ -173,6 +178,10 @@ public final class LoginEndpoints {
     private CompletableFuture<Response> changePassword(Request request, Session session) {
         JsonFields body = JsonFields.parseBody(request);
         String newPassword = body.getString("new_password");
+        if (accounts.hasTemporaryPassword(session.userId())
+                && newPassword.equals(body.object().at("/auth/password").stringValue(""))) {
+            throw new MatrixException(400, "M_INVALID_PARAM", "the new password must differ from the temporary one");
+        }
         boolean logsOutDevices = body.getBoolean("logout_devices", true);
         return runAfterPasswordCheck(
                 body,

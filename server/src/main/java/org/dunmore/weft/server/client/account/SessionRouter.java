@@ -28,10 +28,12 @@ public final class SessionRouter {
     private final ServerContext context;
     private final Router router;
     private final Devices devices;
+    private final Accounts accounts;
     private final RateLimiter writeLimiter;
     private final RateLimiter bulkEventLimiter;
 
-    public SessionRouter(ServerContext context, Router router, Devices devices) {
+    public SessionRouter(ServerContext context, Router router, Devices devices, Accounts accounts) {
+        this.accounts = accounts;
         this.context = context;
         this.router = router;
         this.devices = devices;
@@ -107,6 +109,14 @@ public final class SessionRouter {
     public void admitWrite(Session session) {
         ClientErrors.requireStorage(context);
         writeLimiter.acquirePermit(session.userId());
+    }
+
+    /** Throws {@link MatrixException} while the user has a temporary password. */
+    public void requireOwnPassword(Session session) {
+        if (accounts.hasTemporaryPassword(session.userId())) {
+            throw MatrixException.createForbiddenError(
+                    "your password is temporary; change it in your account settings first");
+        }
     }
 
     /** Throws {@link MatrixException} unless the user may write {@code eventCount} events with one request. */

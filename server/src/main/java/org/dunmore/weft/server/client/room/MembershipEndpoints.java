@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -84,6 +85,7 @@ public final class MembershipEndpoints {
     /** Adds an endpoint that sets the membership of {@code user_id}. {@code targetCheck} gets the current one. */
     private void addTargetedRoute(String action, Membership newMembership, BiConsumer<String, Membership> targetCheck) {
         routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/" + action, (request, session) -> {
+            routes.requireOwnPassword(session);
             RoomId roomId = RoomAccess.parseRoomId(request);
             JsonFields body = JsonFields.parseBody(request);
             String target = JsonFields.requireUserId("user_id", body.getString("user_id"));
@@ -105,6 +107,29 @@ public final class MembershipEndpoints {
                         return Response.EMPTY_OBJECT;
                     });
         });
+    }
+
+    /** Joins a local user to the room with the alias or ID {@code target}, under the room's rules, unless they are joined. */
+    public CompletableFuture<Void> joinForOperator(String userId, String target) {
+        return target.startsWith("#")
+                ? aliases.resolveAlias(target)
+                        .thenCompose(resolved -> joinForOperator(userId, resolved.roomId(), resolved.servers()))
+                : joinForOperator(userId, parseRoomId(target), List.of());
+    }
+
+    private CompletableFuture<Void> joinForOperator(String userId, RoomId roomId, List<String> candidateServers) {
+        return memberships
+                .prepareJoin(roomId, userId, candidateServers)
+                .thenAccept(room -> memberships.joinRoom(room, userId, null));
+    }
+
+    private static RoomId parseRoomId(String target) {
+        try {
+            return RoomId.parse(target);
+        } catch (MalformedDataException _) {
+            throw MatrixException.createInvalidParameterError(
+                    "room must be an alias such as #name:server, or a room ID");
+        }
     }
 
     private CompletableFuture<Response> joinByIdOrAlias(Request request, Session session) {

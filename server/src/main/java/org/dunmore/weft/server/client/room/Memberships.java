@@ -91,6 +91,9 @@ public final class Memberships {
     }
 
     void joinRoom(Room room, String userId, @Nullable String reason) {
+        if (!accounts.canBeMember(userId)) {
+            throw MatrixException.createForbiddenError("user " + userId + " is deactivated");
+        }
         if (!RoomAccess.isJoined(room, userId)) {
             changeMembership(room, userId, userId, Membership.JOIN, reason);
         }

@@ -74,6 +74,7 @@ public final class SendEndpoints {
     /** The body is parsed after the wait for the room, because a tree can take 50 times the bytes that HTTP limits. */
     private CompletableFuture<Response> sendMessage(
             Request request, Session session, String endpoint, String type, Supplier<JsonFields> contentParser) {
+        routes.requireOwnPassword(session);
         String transactionId = request.getPathParameter("txnId");
         if (JsonFields.requireMaxBytes("txnId", transactionId, Identifiers.MAX_BYTES)
                 .isEmpty()) {
@@ -112,6 +113,7 @@ public final class SendEndpoints {
     }
 
     private CompletableFuture<Response> sendState(Request request, Session session) {
+        routes.requireOwnPassword(session);
         RoomId roomId = RoomAccess.parseRoomId(request);
         String sender = session.userId();
         String type = request.getPathParameter("eventType");
