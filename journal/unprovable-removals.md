@@ -20,6 +20,8 @@ Only the last was built.
 
 The leave is an ordinary event, so clients and earlier releases need nothing new. Hints count only for the state in which they arrived. The cost: if a later merge would have restored the join, the user must join again.
 
+A server that is invited again, or whose room is public again, may read the later events. It first stayed joined in its own view all the same, because only a join requests them. A member now announces a tip whose past it can prove.
+
 ## What remains
 
 The server stays joined in its own view while a member of its copy is silent, or if no remote user outranks its own. It then gets exactly the input that hostile members can produce in a room from which it was never removed:

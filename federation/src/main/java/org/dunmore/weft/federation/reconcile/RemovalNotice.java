@@ -16,6 +16,8 @@ import org.dunmore.weft.federation.wire.Message.RemovalHint;
  * removed anybody.
  */
 final class RemovalNotice {
+    private static final int MAX_EXAMINED_TIP_COUNT = 8;
+
     private final LocalRoom local;
     private final RoomImporter importer;
     private final Room room;
@@ -82,6 +84,27 @@ final class RemovalNotice {
         return !tips.isEmpty();
     }
 
+    /** Returns whether a join would give the peer the whole history. It requests none while it regards itself as joined. */
+    private boolean mayRejoin() {
+        int lastPosition = room.getServers().findLastPositionOfDroppedServer(serverName);
+        return local.isAdmitting() && local.rights().isCurrentFor(serverName)
+                && (local.rights().hasInvitedUser(serverName)
+                        || (lastPosition >= 0 && local.admitsJoin(serverName, room.getEvent(lastPosition).getSender())));
+    }
+
+    /** Returns the position of a tip whose past has the removal and the signatures that cover it, or -1. */
+    private int findProvableTip(Connection connection, int removalPosition, EventSet held) {
+        for (EventId tipId : room.getTipIds().stream().limit(MAX_EXAMINED_TIP_COUNT).toList()) {
+            connection.chargeOverhead(room.getLength() / 4, "history after its removal");
+            int tipPosition = room.findPosition(tipId);
+            EventSet past = EventSet.computeCausalPast(room, tipPosition);
+            if (past.contains(room.getEvent(removalPosition)) && past.isProvableTo(held)) {
+                return tipPosition;
+            }
+        }
+        return -1;
+    }
+
     private void announceRemoval(Connection connection, int[] tipPositions) {
         long startWorkCount = room.getWorkCount();
         int removalPosition = Removals.findUnknownRemoval(room, serverName, tipPositions);
@@ -90,8 +113,12 @@ final class RemovalNotice {
         if (removalPosition >= 0) {
             cost += room.getLength() / 4;
             EventSet held = EventSet.computeCausalPast(room, tipPositions);
-            if (EventSet.computeCausalPast(room, removalPosition).isProvableTo(held)) {
-                position = removalPosition;
+            int provablePosition = removalPosition;
+            if (!EventSet.computeCausalPast(room, removalPosition).isProvableTo(held)) {
+                provablePosition = mayRejoin() ? findProvableTip(connection, removalPosition, held) : -1;
+            }
+            if (provablePosition >= 0) {
+                position = provablePosition;
                 connection.sendMessage(new Announce(
                         room.getId(), List.of(room.getEvent(position).getId())));
             } else {

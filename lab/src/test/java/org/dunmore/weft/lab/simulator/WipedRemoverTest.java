@@ -62,6 +62,30 @@ class WipedRemoverTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void serverThatMayJoinAgainNeedsNoProofFromTheOrigin(boolean isInvited) {
+        fixture.restartServer(0, server -> Fixture.rewriteMessages(server, WipedRemoverTest::removeCoveredSignatures));
+        simulation.runFor(10_000);
+        SimulatedUser moderator = fixture.getUser(1);
+        simulation.awaitResult(creator.setPowerLevels(roomId, Map.of(moderator, 50)));
+        fixture.awaitConvergence(0, 1);
+        fixture.splitNetwork(0);
+        simulation.awaitResult(applyChange(Change.JOIN_RULE));
+        fixture.sendMessage(0);
+        dropJoinInAMerge();
+        fixture.getServer(0).kill();
+        simulation.awaitResult(isInvited
+                ? moderator.setMembership(roomId, fixture.getUser(2), "invite")
+                : moderator.sendEvents(roomId, List.of(moderator.createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"public\"}"))));
+
+        healAndAwaitRemoval();
+
+        simulation.awaitResult(fixture.getUser(2).joinRoom(roomId, fixture.getServer(1)));
+        fixture.awaitConvergence(1, 2);
+        assertThat(fixture.getServer(2).isJoined(roomId)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void falseHintsEndNoJoin(boolean isUnanimous) {
         if (!isUnanimous) {
             simulation.awaitResult(fixture.getUser(2).joinRoom(roomId));
@@ -131,7 +155,7 @@ class WipedRemoverTest {
         return new Message.PackChunk(chunk.streamId(), chunk.backlogCount(), bytes.length, 0, bytes);
     }
 
-    private void assertServerLearnsOfItsDroppedJoin() {
+    private void dropJoinInAMerge() {
         simulation.awaitResult(fixture.getUser(2).joinRoom(roomId, fixture.getServer(1)));
         fixture.awaitConvergence(1, 2);
         simulation.runFor(Simulation.CONVERGENCE_MILLIS);
@@ -140,14 +164,20 @@ class WipedRemoverTest {
         fixture.awaitConvergence(0, 1);
         assertThat(fixture.getRoom(1).getServers().isJoined(fixture.getServer(2).getName()))
                 .isFalse();
+    }
+
+    private void assertServerLearnsOfItsDroppedJoin() {
+        dropJoinInAMerge();
         fixture.restartServer(0, server -> {
             server.wipeDisk();
             server.replaceKey();
         });
         simulation.runFor(10_000);
+        healAndAwaitRemoval();
+    }
 
+    private void healAndAwaitRemoval() {
         fixture.getNetwork().healNetwork();
-
         simulation.runUntil(
                 () -> !fixture.getServer(2).isJoined(roomId),
                 Simulation.CONVERGENCE_MILLIS,
