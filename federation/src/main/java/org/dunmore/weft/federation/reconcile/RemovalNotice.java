@@ -87,14 +87,18 @@ final class RemovalNotice {
     /** Returns whether a join would give the peer the whole history. It requests none while it regards itself as joined. */
     private boolean mayRejoin() {
         int lastPosition = room.getServers().findLastPositionOfDroppedServer(serverName);
-        return local.isAdmitting() && local.rights().isCurrentFor(serverName)
+        return local.isAdmitting()
+                && local.rights().isCurrentFor(serverName)
                 && (local.rights().hasInvitedUser(serverName)
-                        || (lastPosition >= 0 && local.admitsJoin(serverName, room.getEvent(lastPosition).getSender())));
+                        || (lastPosition >= 0
+                                && local.admitsJoin(
+                                        serverName, room.getEvent(lastPosition).getSender())));
     }
 
     /** Returns the position of a tip whose past has the removal and the signatures that cover it, or -1. */
     private int findProvableTip(Connection connection, int removalPosition, EventSet held) {
-        for (EventId tipId : room.getTipIds().stream().limit(MAX_EXAMINED_TIP_COUNT).toList()) {
+        for (EventId tipId :
+                room.getTipIds().stream().limit(MAX_EXAMINED_TIP_COUNT).toList()) {
             connection.chargeOverhead(room.getLength() / 4, "history after its removal");
             int tipPosition = room.findPosition(tipId);
             EventSet past = EventSet.computeCausalPast(room, tipPosition);

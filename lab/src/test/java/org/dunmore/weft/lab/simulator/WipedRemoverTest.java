@@ -73,9 +73,13 @@ class WipedRemoverTest {
         fixture.sendMessage(0);
         dropJoinInAMerge();
         fixture.getServer(0).kill();
-        simulation.awaitResult(isInvited
-                ? moderator.setMembership(roomId, fixture.getUser(2), "invite")
-                : moderator.sendEvents(roomId, List.of(moderator.createBody(EventTypes.JOIN_RULES, "", "{\"join_rule\":\"public\"}"))));
+        simulation.awaitResult(
+                isInvited
+                        ? moderator.setMembership(roomId, fixture.getUser(2), "invite")
+                        : moderator.sendEvents(
+                                roomId,
+                                List.of(moderator.createBody(
+                                        EventTypes.JOIN_RULES, "", "{\"join_rule\":\"public\"}"))));
 
         healAndAwaitRemoval();
 

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
 import static org.dunmore.weft.server.client.RoomUpgradeTest.listBodies;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
@@ -92,6 +94,55 @@ class UpgradeReconciliationTest {
         List.of(west, north).forEach(RoomUpgradeTest::restartWithoutFinishedSteps);
         federation.runBackgroundWork();
         awaitLevel(newId, moderator, "75");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void canceledUpgradeReopensTheRoomUnlessAUserHasClosedIt(boolean isClosedByUser) {
+        federation.splitOff(north);
+        setLevel(creator, roomId, admin, 50);
+        if (isClosedByUser) {
+            closeRoomManually(creator);
+        }
+        upgradeRoom(admin, roomId);
+        federation.healSplit();
+        if (!isClosedByUser) {
+            awaitValue(roomId, EventTypes.POWER_LEVELS, "/events/" + EventTypes.REDACTION, "0");
+            awaitValue(roomId, EventTypes.POWER_LEVELS, "/events_default", "0");
+            member.sendText(roomId, "reopened").assertOk();
+            federation.runBackgroundWork();
+            closeRoomManually(admin);
+        }
+
+        federation.runBackgroundWork();
+        member.sendText(roomId, "closed").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void markOnAnotherLevelDoesNotExemptAGrantFromALaterBan() {
+        String newId = upgradeRoom(creator, roomId);
+        awaitMembership(newId, admin, "join");
+        awaitMembership(newId, moderator, "join");
+        federation.splitOff(north);
+        admin.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        setLevel(admin, roomId, member, 100);
+        ApiFixture.runOnLoop(() -> {
+            String content = "{'users':{'%s':1},'org.dunmore.weft.copy_of':{'event_id':'%s','replaces':'%s'}}"
+                    .formatted(member.id, getLevelsId(north, roomId), getLevelsId(east, newId));
+            east.rooms.authorEvent(
+                    east.getRoom(newId),
+                    new EventBody(
+                            moderator.id,
+                            EventTypes.POWER_LEVELS,
+                            "",
+                            content.replace('\'', '"').getBytes(UTF_8)));
+        });
+        federation.exchangeEvents();
+        creator.changeMembership(newId, "ban", admin.id).assertOk();
+
+        federation.healSplit();
+        federation.runBackgroundWork();
+        awaitLevel(newId, member, "");
     }
 
     @Test
@@ -362,6 +413,20 @@ class UpgradeReconciliationTest {
         return federation.createRoom(creator, """
                 {'room_version':'%s','topic':'original','power_level_content_override':{
                 'users':{'@moderator:b.test':50,'@admin:c.test':100},'events':{'m.room.tombstone':%d}}}""".formatted(version, tombstoneLevel), member, moderator, admin);
+    }
+
+    private void closeRoomManually(User user) {
+        ObjectNode levels = (ObjectNode) getState(user, roomId, EventTypes.POWER_LEVELS);
+        putState(
+                user,
+                roomId,
+                EventTypes.POWER_LEVELS,
+                levels.put("events_default", 50).toString());
+    }
+
+    private static EventId getLevelsId(ApiFixture server, String id) {
+        return requireNonNull(server.getRoom(id).getCurrentState().get(EventTypes.POWER_LEVELS, ""))
+                .getId();
     }
 
     private String readValue(String id, String key, String pointer) {

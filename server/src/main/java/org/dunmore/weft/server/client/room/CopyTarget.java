@@ -1,12 +1,15 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -84,11 +87,27 @@ final class CopyTarget {
                 : writes.getFirst().level();
     }
 
-    /** Returns the first events that name {@code original}. */
+    /** Returns the first events that name {@code original} and have its value, so that whoever follows one has seen that value. */
     Stream<StateWrite> streamCopies(StateWrite original) {
         return streamWritesOfKey(room, original.event())
-                .filter(write -> write.isCopyOf(original))
+                .filter(write -> write.isCopyOf(original) && hasValueOf(write, original))
                 .limit(MAX_COPY_COUNT);
+    }
+
+    /** Compares only what a redaction keeps. */
+    private boolean hasValueOf(StateWrite copy, StateWrite original) {
+        LevelDocument.Entry entry = original.entry();
+        if (entry != null) {
+            return Objects.equals(
+                    original.level(),
+                    LevelDocument.readLevels(room, copy.event().getFrontierAfter())
+                            .findLevel(entry));
+        }
+        return switch (original.event().getType()) {
+            case EventTypes.MEMBER, EventTypes.SEAL ->
+                copy.isBanOrSeal() == original.isBanOrSeal() && copy.admitsUser() == original.admitsUser();
+            default -> Contents.redactContent(copy.getBody()).equals(Contents.redactContent(original.getBody()));
+        };
     }
 
     /** Returns all events of {@code room} with the type and the state key of {@code event}, which can be of another room. */

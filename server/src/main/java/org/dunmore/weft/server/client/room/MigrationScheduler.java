@@ -131,6 +131,7 @@ final class MigrationScheduler {
         checkedFrontiers.put(roomId, room.getCurrentFrontier());
         if (context.commitGate().isStorageAvailable()) {
             addresses.returnAddresses(room);
+            reopenIfNeeded(room);
         } else {
             scheduleCheck(roomId, MAX_RETRY_MILLIS);
         }
@@ -142,6 +143,19 @@ final class MigrationScheduler {
                 successorIds.add(tombstone.successorId());
                 var _ = runMigration(roomId, tombstone.successorId());
             }
+        }
+    }
+
+    private void reopenIfNeeded(Room room) {
+        RoomReopener reopener = new RoomReopener(services, links, room);
+        if (!reopener.needsReopening()) {
+            return;
+        }
+        RecoveryGate recovery = context.gateway().getRecovery();
+        if (!recovery.isReady(room.getId()) || recovery.isRecovering(room.getId())) {
+            scheduleCheck(room.getId(), MAX_RETRY_MILLIS);
+        } else {
+            var _ = services.rooms().prepareRoom(room.getId()).thenRun(reopener::reopenRoom);
         }
     }
 

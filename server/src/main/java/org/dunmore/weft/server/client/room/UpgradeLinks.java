@@ -92,6 +92,15 @@ final class UpgradeLinks {
                                         event));
     }
 
+    /** Returns whether a merge has ended the effect of {@code tombstone}, as opposed to a user who replaced or redacted it. */
+    static boolean isCanceledTombstone(Room room, StateEvent tombstone) {
+        StateEvent current = room.getCurrentState().get(tombstone.getType(), "");
+        return mayUpgrade(room.getState(tombstone.getFrontierBefore()), tombstone.getSender())
+                && (current == null
+                        || !current.hasInLineage(tombstone)
+                        || (tombstone.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, tombstone)));
+    }
+
     /** Returns whether the room was replaced in the state before {@code event}. */
     boolean followsUpgrade(Room room, StateEvent event) {
         return findTombstone(room, event.getFrontierBefore()) != null;

@@ -1,0 +1,76 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.Comparator;
+import java.util.Objects;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Restores the {@code events_default} of a room whose tombstone a merge has canceled without the levels that closed it. */
+record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room room) {
+    boolean needsReopening() {
+        return findObsoleteClosing() != null;
+    }
+
+    /** Writes the levels in the name of the highest local member, if that member may. */
+    void reopenRoom() {
+        StateEvent closing = findObsoleteClosing();
+        if (closing == null) {
+            return;
+        }
+        PowerLevels levels = room.getCurrentState().getPowerLevels();
+        ObjectNode content = LevelDocument.readContent(room, room.getCurrentState())
+                .put("events_default", readDefaultLevel(closing.getFrontierBefore()));
+        services.listLocalMembers(room).stream()
+                .filter(userId -> levels.getUserLevel(userId) >= levels.getRequiredLevel(EventTypes.POWER_LEVELS, true))
+                .max(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId)))
+                .ifPresent(userId -> services.authorIfPermitted(
+                        room, userId, EventTypes.POWER_LEVELS, "", LevelDocument.encodeChange(room, content)));
+    }
+
+    /** Returns null if a user has changed {@code events_default} after the closing, or concurrently with it. */
+    private @Nullable StateEvent findObsoleteClosing() {
+        RoomState state = room.getCurrentState();
+        if (links.findSuccessorId(room) != null || !RoomUpgrades.Services.isClosed(room, state)) {
+            return null;
+        }
+        StateEvent closing = null;
+        for (StateEvent event : room.getStateGraph()
+                .listEventsOfKey(EventTypes.POWER_LEVELS, "")
+                .reversed()) {
+            if (state.isCanceled(event)
+                    || readDefaultLevel(event.getFrontierBefore()) == readDefaultLevel(event.getFrontierAfter())
+                    || (closing != null && room.getStateGraph().includesEvent(closing.getFrontierBefore(), event))) {
+                continue;
+            }
+            if (!followsCanceledTombstone(event)) {
+                return null;
+            }
+            closing = event;
+        }
+        return closing;
+    }
+
+    /** An upgrade closes the room with the first levels after its tombstone. */
+    private boolean followsCanceledTombstone(StateEvent levels) {
+        StateEvent replaced = levels.getReplacedEvent();
+        RoomState before = room.getState(levels.getFrontierBefore());
+        return replaced != null
+                && UpgradeLinks.TOMBSTONE_TYPES.stream()
+                        .map(type -> before.get(type, ""))
+                        .filter(Objects::nonNull)
+                        .anyMatch(tombstone -> tombstone.getSender().equals(levels.getSender())
+                                && !room.getStateGraph().includesEvent(replaced.getFrontierBefore(), tombstone)
+                                && UpgradeLinks.isCanceledTombstone(room, tombstone));
+    }
+
+    private long readDefaultLevel(int frontier) {
+        // No event has an empty type, so no entry of `events` overrides the default.
+        return room.getState(frontier).getPowerLevels().getRequiredLevel("", false);
+    }
+}
