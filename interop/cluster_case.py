@@ -1,5 +1,6 @@
 """A test case with a cluster of real servers, and the assertions that its tests share."""
 
+import base64
 import json
 import os
 import shutil
@@ -7,6 +8,7 @@ import subprocess
 import tempfile
 import time
 import unittest
+import urllib.request
 import uuid
 from pathlib import Path
 
@@ -102,6 +104,17 @@ class ClusterTestCase(unittest.TestCase):
         shutil.rmtree(target, ignore_errors=True)
         shutil.copytree(source, target)
         self.run_cluster_command("start", str(server))
+
+    def export_contents(self, server, room_id):
+        url = f"{self.servers[server]['admin_url']}/_weft/admin/v1/rooms/{room_id}/export"
+        headers = {"Authorization": f"Bearer {self.servers[server]['admin_token']}"}
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=60) as response:
+            lines = [json.loads(line) for line in response]
+        return {
+            line["event_id"]: json.loads(base64.b64decode(line["content"]) or "{}")
+            for line in lines
+            if "content" in line
+        }
 
     def register_users(self, role):
         """Returns one new user on each server."""

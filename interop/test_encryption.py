@@ -1,6 +1,7 @@
 """matrix-js-sdk and matrix-nio decrypt every message, and no server holds a plaintext."""
 
 import copy
+import subprocess
 
 from cluster_case import ClusterTestCase, wait_until
 from crypto_devices import NioDevice, SdkDevice
@@ -85,3 +86,50 @@ class EncryptionTest(ClusterTestCase):
         self.assertEqual(second.run_command("recoverIdentity", recovery_key), 2)
         self.assert_decryption(room_id, [second])
         wait_until("the device is signed", lambda: sdk.run_command("isCrossSigned", sdk.user.user_id, second.device_id))
+
+    def test_faults(self):
+        first, nio, last = devices = [
+            self.register_device(SdkDevice, 0),
+            self.register_device(NioDevice, 1),
+            self.register_device(SdkDevice, 3),
+        ]
+        courier = self.register_device(NioDevice, 2)
+        stranger = self.register_device(SdkDevice, 2)
+        room_id = self.create_encrypted_room(*devices, courier)
+        self.accept_invites(room_id)
+        self.send_messages(room_id, devices, 10)
+        self.copy_disk(1, is_restore=False)
+
+        # The first two servers have never asked for the stranger's keys.
+        self.run_cluster_command("cut", "0-1", "2-3")
+        direct_ids = [self.create_encrypted_room(device, stranger) for device in (first, nio)]
+        for direct_id in direct_ids:
+            self.send_messages(direct_id, self.devices_by_room[direct_id][:1], 5)
+        # A room key changes every 100 messages.
+        self.send_messages(room_id, devices, 110)
+        self.restart_servers("0,3")
+        self.transfer_bundle(1, 2)
+        self.transfer_bundle(2, 1)
+        self.assert_decryption(room_id, [*devices, courier])
+
+        self.send_messages(room_id, devices, 100)
+        self.copy_disk(1, is_restore=True)
+        self.run_cluster_command("heal")
+        self.send_messages(room_id, [first, last], 165)
+        self.assert_decryption(room_id, [first, last])
+        # This loses the room keys that matrix-nio has not yet fetched.
+        self.copy_disk(1, is_restore=True)
+        self.assert_decryption(room_id, [nio, courier])
+        for direct_id in direct_ids:
+            self.accept_invites(direct_id)
+            self.assert_decryption(direct_id, self.devices_by_room[direct_id])
+
+        self.assertEqual(sum(map(len, self.bodies_by_room.values())), 1000)
+        contents = self.export_contents(2, room_id).values()
+        self.assertEqual(sum("ciphertext" in content for content in contents), len(self.bodies_by_room[room_id]))
+        self.assertNotIn(PLAINTEXT, str(contents))
+        search = subprocess.run(
+            ["grep", "--recursive", "--files-with-matches", "--no-messages", PLAINTEXT, self.directory],
+            stdout=subprocess.PIPE,
+        )
+        self.assertEqual(search.stdout, b"")

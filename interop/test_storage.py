@@ -1,11 +1,8 @@
 """History that arrived in large packs, whose rows point into the packs' text blocks, through each way of reading it."""
 
-import base64
-import json
 import random
 import shutil
 import subprocess
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -59,17 +56,6 @@ class StorageTest(ClusterTestCase):
     def run_operator_command(self, server, *arguments):
         config_file = self.directory / "servers" / str(server) / "weft.toml"
         subprocess.run([WEFT, *arguments, "--config", config_file], check=True, stdout=subprocess.DEVNULL)
-
-    def export_contents(self, server, room_id):
-        url = f"{self.servers[server]['admin_url']}/_weft/admin/v1/rooms/{room_id}/export"
-        headers = {"Authorization": f"Bearer {self.servers[server]['admin_token']}"}
-        with urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=60) as response:
-            lines = [json.loads(line) for line in response]
-        return {
-            line["event_id"]: json.loads(base64.b64decode(line["content"]) or "{}")
-            for line in lines
-            if "content" in line
-        }
 
     def test_received_packs_survive_a_backup_and_reach_late_joiners(self):
         generator = random.Random(SEED)

@@ -47,6 +47,7 @@ import org.dunmore.weft.federation.gateway.RoomSweeper;
 import org.dunmore.weft.federation.invite.Invites;
 import org.dunmore.weft.federation.live.MemberAudit;
 import org.dunmore.weft.federation.live.TreeDissemination;
+import org.dunmore.weft.federation.mailbox.Mailbox;
 import org.dunmore.weft.federation.media.MediaFiles;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.peer.Connection;
@@ -67,6 +68,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.serverlog.LogHost;
 import org.dunmore.weft.federation.serverlog.ServerLog;
 import org.dunmore.weft.federation.wire.LogMessage;
+import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
@@ -112,6 +114,7 @@ public final class Node implements Protocol, RoomGateway {
     private final Bundles bundles;
     private final LogHost logHost;
     private final ServerLog serverLog;
+    private final Mailbox mailbox;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
 
@@ -159,9 +162,17 @@ public final class Node implements Protocol, RoomGateway {
         removalSearch = new RemovalSearch(context, peers, replicator, recovery::isReady);
         roomComparison = new RoomComparison(context, peers, replicator);
         bundles = new Bundles(
-                context, peers.getDirectory(), replicator, invites, pulls, recovery, () -> requireNonNull(eraser));
+                context,
+                peers.getDirectory(),
+                replicator,
+                invites,
+                pulls,
+                recovery,
+                () -> requireNonNull(eraser),
+                this::getMailbox);
         logHost = new LogHost(context, peers::isStorageAvailable);
         serverLog = new ServerLog(context, peers, replicator, recovery);
+        mailbox = new Mailbox(context, peers, serverLog, recovery);
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);
         RoomSweeper.startSweeping(context, peers::isStorageAvailable);
         peers.publishDescriptor();
@@ -199,6 +210,11 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public ServerLog getServerLog() {
         return serverLog;
+    }
+
+    @Override
+    public Mailbox getMailbox() {
+        return mailbox;
     }
 
     public LogHost getLogHost() {
@@ -485,7 +501,13 @@ public final class Node implements Protocol, RoomGateway {
         }
 
         @Override
+        public void onHello(Connection connection) {
+            mailbox.handleHello(connection);
+        }
+
+        @Override
         public void onDisconnected(Connection connection) {
+            mailbox.handleDisconnected(connection);
             relays.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
             serverLog.handleDisconnected(connection);
@@ -500,6 +522,7 @@ public final class Node implements Protocol, RoomGateway {
             serverLog.handlePeerChanged();
             replicator.handlePeerChanged(peer);
             invites.handlePeerChanged(peer);
+            mailbox.handlePeerChanged(peer);
             outbox.handlePeerChanged(peer);
         }
 
@@ -537,6 +560,9 @@ public final class Node implements Protocol, RoomGateway {
                     return logHost.handleRequest(connection, request);
                 }
                 case Message.ServerLog(LogMessage.Response response) -> serverLog.handleResponse(connection, response);
+                case Message.Mailbox(MailboxMessage body) -> {
+                    return mailbox.handleMessage(connection, body);
+                }
                 case Response response -> requests.handleResponse(connection, response);
                 case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);

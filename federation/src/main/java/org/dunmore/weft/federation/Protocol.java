@@ -3,6 +3,7 @@ package org.dunmore.weft.federation;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.wire.LogMessage;
+import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
@@ -24,6 +25,7 @@ public interface Protocol {
     List<String> FEATURES = RoomVersionFeatures.listFeatures(
             MediaMessage.FEATURE,
             LogMessage.FEATURE,
+            MailboxMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
+import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
@@ -80,6 +81,9 @@ public interface RoomGateway {
     RecoveryGate getRecovery();
 
     ServerLogGate getServerLog();
+
+    /** Call it anew for each use that may send, because only calls of this gateway are followed by a poll. */
+    MailboxGateway getMailbox();
 
     /** Returns the store through which replicated tables must be written. */
     ReplicatedStore getReplicatedStore();

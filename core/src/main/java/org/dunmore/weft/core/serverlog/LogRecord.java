@@ -34,7 +34,8 @@ public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value)
         return Table.ROOM_CHUNKS.containsKey(key)
                 || Table.UPLOAD_CHUNKS.containsKey(key)
                 || Table.BACKUP_KEYS.containsKey(key)
-                || Table.DEVICE_INBOXES.containsKey(key);
+                || Table.DEVICE_INBOXES.containsKey(key)
+                || Table.MAILBOX_PAYLOADS.containsKey(key);
     }
 
     /** Returns false for a row of a table that only another release replicates. */

@@ -23,6 +23,11 @@ public final class SerialNumbers {
         return number;
     }
 
+    /** Returns the time at which {@code number} was created, or a later one. */
+    public static long getWallMillis(long number) {
+        return number >>> RANDOM_BITS;
+    }
+
     private static long readLastNumber(ReplicatedStore store) {
         byte[] value = store.get(KEY);
         return value == null ? 0 : new ByteReader(value).readVarlong();

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.invite.InviteBundles;
+import org.dunmore.weft.federation.mailbox.MailboxExport;
 import org.dunmore.weft.federation.reconcile.OfflinePackExport;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.wire.Message;
@@ -41,6 +42,7 @@ public final class BundleExport {
 
     private final ArrayDeque<Supplier<List<Message.Pull>>> pullParts;
 
+    private final MailboxExport mailbox;
     private final int inviteCount;
     private int proofCursor;
     private @Nullable OfflinePackExport currentRoom;
@@ -56,6 +58,7 @@ public final class BundleExport {
         serverName = recipient.name();
         cipher = BundleCipher.createForWriting(recipient.key());
         pullParts = new ArrayDeque<>(bundles.pulls.listBundleParts(serverName));
+        mailbox = bundles.mailbox.get().startExport(serverName);
         unexaminedRooms = new ArrayDeque<>(bundles.replicator.getReplicas());
         records.add(BundleRecord.createWriterRecord(bundles.context.identity(), cipher));
         Long ownLossId = bundles.recovery.findLossId();
@@ -105,7 +108,12 @@ public final class BundleExport {
     }
 
     private void prepareRecord() {
-        if (!unexaminedRooms.isEmpty()) {
+        // Room keys precede the events that need them.
+        if (mailbox.hasWork()) {
+            Stream.ofNullable(mailbox.readMessage())
+                    .map(BundleRecord::fromMessage)
+                    .forEach(records::add);
+        } else if (!unexaminedRooms.isEmpty()) {
             examineRoom(unexaminedRooms.remove());
         } else if (!roomsListed) {
             roomsListed = true;

@@ -275,6 +275,7 @@ public final class BundleImport {
                         writer, bundles.eraser.get().answerRequest(writer, request, this::holdsPowerEvents));
             }
             case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
+            case Message.Mailbox mail -> bundles.mailbox.get().applyBundleMessage(mail.body());
             case Message.ProofList page -> bundles.eraser.get().applyProofPage(page);
             case Message.Pull pull -> {
                 finishRoom();

@@ -9,6 +9,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.invite.InviteBundles;
 import org.dunmore.weft.federation.invite.Invites;
+import org.dunmore.weft.federation.mailbox.Mailbox;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.pull.Pulls;
@@ -31,6 +32,7 @@ public final class Bundles {
     final InviteBundles inviteBundles;
     final Pulls pulls;
     final Supplier<Eraser> eraser;
+    final Supplier<Mailbox> mailbox;
     final ErasureReceipts erasureReceipts;
     final RoomRecovery recovery;
     final RecoveryRequests recoveryRequests;
@@ -43,7 +45,9 @@ public final class Bundles {
             Invites invites,
             Pulls pulls,
             RoomRecovery recovery,
-            Supplier<Eraser> eraser) {
+            Supplier<Eraser> eraser,
+            Supplier<Mailbox> mailbox) {
+        this.mailbox = mailbox;
         this.context = context;
         this.directory = directory;
         this.replicator = replicator;

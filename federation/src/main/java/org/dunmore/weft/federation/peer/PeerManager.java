@@ -42,6 +42,9 @@ public final class PeerManager {
     public interface Listener {
         void onConnected(Connection connection);
 
+        /** Reports that the features of {@code connection} have arrived. */
+        void onHello(Connection connection);
+
         void onDisconnected(Connection connection);
 
         /** Reports a change in a peer's reachability, distance or descriptor. */
@@ -280,6 +283,7 @@ public final class PeerManager {
         if (!sentRun.equals(duplicateKeys.describeRun(connection.getPeer()))) {
             sendHello(connection);
         }
+        boolean isFirstHello = !connection.hasReceivedHello();
         connection.features = Set.copyOf(hello.features());
         connection.getPeer().reportedSiteName = hello.siteName();
         connection.getPeer().releaseKnown = true;
@@ -293,6 +297,9 @@ public final class PeerManager {
                     RoomVersion.listIdentifiers());
         }
         connection.getPeer().missingRoomVersions = missingVersions;
+        if (isFirstHello) {
+            listener.onHello(connection);
+        }
         return hello.features().size();
     }
 

@@ -437,6 +437,9 @@ public sealed interface Message {
 
     record ServerLog(LogMessage body) implements Message {}
 
+    /** A message about device records or to-device batches. */
+    record Mailbox(MailboxMessage body) implements Message {}
+
     /** A message that sets up or carries a relayed connection. */
     record Relay(RelayMessage body) implements Message {}
 

@@ -59,6 +59,7 @@ public final class LinkAccounting {
                 }
                 case Message.Relay(RelayMessage.Data _) -> route.attributePayload("relayed", frame.length);
                 case Message.Media _ -> route.attributePayload("files", frame.length);
+                case Message.Mailbox _ -> route.attributePayload("mailbox", frame.length);
                 case Message.ServerLog _ -> route.attributePayload("server_log", frame.length);
                 case Message message ->
                     usages.forEach(

@@ -81,6 +81,9 @@ public final class ServerProcess implements TimeSource {
             node.getServerLog().setRecoveryKey(Identities.RECOVERY_KEY.getPublicKey());
             node.getServerLog().startReplication();
         }
+        if (simulation.mailboxHandlerFactory != null) {
+            node.getMailbox().startMailbox(simulation.mailboxHandlerFactory.apply(node));
+        }
         initialRoomIds = node.getRooms().getRooms().stream().map(Room::getId).toList();
         protocol = node;
         node.getRooms().addAppendListener(_ -> cpu.chargeAppend());

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.RoomVersion;
@@ -17,6 +18,8 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.federation.mailbox.MailboxHandler;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,9 @@ public final class Simulation {
     private @Nullable Consumer<String> traceOutput;
     private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_2"));
     boolean serverLogsEnabled;
+
+    @Nullable
+    Function<Node, MailboxHandler> mailboxHandlerFactory;
 
     /** Creates servers that are not yet started, on one local network. */
     public Simulation(long seed, int serverCount) {
@@ -130,6 +136,11 @@ public final class Simulation {
     /** Makes the servers that start later replicate their server logs, with {@link Identities#RECOVERY_KEY}. */
     public void enableServerLogs() {
         serverLogsEnabled = true;
+    }
+
+    /** Makes the servers that start later run their mailboxes. */
+    public void setMailboxHandlerFactory(Function<Node, MailboxHandler> factory) {
+        mailboxHandlerFactory = factory;
     }
 
     public void addFrameListener(FrameListener listener) {

@@ -71,7 +71,13 @@ public final class ClientApi {
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
         KeysApi keys = new KeysApi(
-                context, routes, devices, logins, userId -> getTimeline().wakeUser(userId));
+                context,
+                routes,
+                devices,
+                logins,
+                queries,
+                userId -> getTimeline().wakeUser(userId),
+                room -> getTimeline().wakeMembers(room));
         Memberships memberships = new Memberships(context, rooms, accounts, profiles, queries, keys.getPolicy());
         Transactions transactions = new Transactions(context);
         profiles.addRoutes(routes);
@@ -107,7 +113,16 @@ public final class ClientApi {
                 this::getView);
         upgrades.addRoutes(routes);
         LevelEdits levelEdits = timeline.createLevelEdits(context.store());
-        new SendEndpoints(routes, rooms, transactions, memberships, aliases, levelEdits, this::getView).addRoutes();
+        new SendEndpoints(
+                        routes,
+                        rooms,
+                        transactions,
+                        memberships,
+                        aliases,
+                        levelEdits,
+                        keys.getCitations(),
+                        this::getView)
+                .addRoutes();
         new LostChangeNotifier(
                         context,
                         new ServerNotices(

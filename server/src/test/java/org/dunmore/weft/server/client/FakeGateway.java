@@ -45,6 +45,7 @@ final class FakeGateway implements RoomGateway {
     RecoveryGate recovery = new FinishedRecovery();
     ReplicatedStore replicatedStore;
     boolean logVerified = true;
+    final FakeMailbox mailbox = new FakeMailbox();
     int pendingEventCount;
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
@@ -93,6 +94,11 @@ final class FakeGateway implements RoomGateway {
                 return false;
             }
         };
+    }
+
+    @Override
+    public FakeMailbox getMailbox() {
+        return mailbox;
     }
 
     @Override

@@ -32,7 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class Devices {
     /** A further login deletes the device with the oldest login. */
-    static final int MAX_DEVICES_PER_USER = 100;
+    public static final int MAX_DEVICES_PER_USER = 100;
 
     private static final String LOGIN_EPOCH = "login_epoch";
     private static final int LOGIN_EPOCH_BYTES = 8;

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.serverlog.ChunkTable;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.serverlog.SerialNumbers;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
@@ -33,6 +34,7 @@ final class DeviceInboxes {
     private static final int MAX_CACHED_DEVICES = 16_384;
 
     private final ServerContext context;
+    private final ReplicatedStore store;
     private final Consumer<String> userWaker;
 
     /** A key has the device, a serial number, the counted size and the source. */
@@ -61,8 +63,8 @@ final class DeviceInboxes {
     DeviceInboxes(ServerContext context, Consumer<String> userWaker) {
         this.context = context;
         this.userWaker = userWaker;
-        messages = new ChunkTable(
-                context.gateway().getReplicatedStore(), Table.DEVICE_INBOXES, Table.DEVICE_INBOX_OVERFLOW);
+        store = context.gateway().getReplicatedStore();
+        messages = new ChunkTable(store, Table.DEVICE_INBOXES, Table.DEVICE_INBOX_OVERFLOW);
         messages.addReturnListener(key -> {
             DeviceAddress device = DeviceAddress.read(new ByteReader(key));
             byteCounts.remove(device);
@@ -74,15 +76,14 @@ final class DeviceInboxes {
     void addMessage(DeviceAddress device, String source, byte[] event) {
         int eventBytes = Math.max(MIN_MESSAGE_BYTES, event.length);
         int byteCount = getByteCount(device) + eventBytes;
-        long number = SerialNumbers.createNumber(
-                context.gateway().getReplicatedStore(), context.time().getWallMillis());
-        messages.putRow(
-                device.write(new ByteWriter())
-                        .writeLong(number)
-                        .writeVarint(eventBytes)
-                        .writeString(source)
-                        .toByteArray(),
-                event);
+        long number = SerialNumbers.createNumber(store, context.time().getWallMillis());
+        byte[] key = device.write(new ByteWriter())
+                .writeLong(number)
+                .writeVarint(eventBytes)
+                .writeString(source)
+                .toByteArray();
+        // Most messages are read within a second, and need not cross to a replica at another site.
+        store.runDeferrableWrites(() -> messages.putRow(key, event));
         byteCounts.put(device, byteCount);
         if (byteCount > MAX_BYTES_PER_DEVICE) {
             evictMessages(device);
@@ -139,7 +140,7 @@ final class DeviceInboxes {
     }
 
     private void deleteEntry(DeviceAddress device, Entry entry) {
-        messages.deleteRow(entry.key);
+        store.runDeferrableWrites(() -> messages.deleteRow(entry.key));
         byteCounts.computeIfPresent(device, (_, byteCount) -> byteCount - entry.byteCount);
     }
 

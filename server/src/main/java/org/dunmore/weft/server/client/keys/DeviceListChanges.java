@@ -41,7 +41,7 @@ final class DeviceListChanges {
     DeviceListChanges(EncryptedRooms rooms, Consumer<String> userWaker) {
         this.rooms = rooms;
         this.userWaker = userWaker;
-        rooms.setMembershipListener((room, userId) -> {
+        rooms.addMembershipListener((room, userId) -> {
             room.localMembers.forEach(observerId -> reportUser(observerId, userId));
             if (changesByObserver.containsKey(userId)) {
                 room.streamMembers().forEach(memberId -> reportUser(userId, memberId));

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -33,6 +34,7 @@ final class DeviceSync implements SyncExtension {
     private final OneTimeKeys oneTimeKeys;
     private final DeviceInboxes inboxes;
     private final DeviceListChanges changes;
+    private final KeyCitations citations;
     private final long runId;
     private final Map<String, Map<String, KeyStatus>> statusesByUser = new LruMap<>(MAX_CACHED_USERS);
 
@@ -48,7 +50,9 @@ final class DeviceSync implements SyncExtension {
             OneTimeKeys oneTimeKeys,
             DeviceInboxes inboxes,
             DeviceListChanges changes,
+            KeyCitations citations,
             long runId) {
+        this.citations = citations;
         this.time = time;
         this.localKeys = localKeys;
         this.oneTimeKeys = oneTimeKeys;
@@ -85,6 +89,11 @@ final class DeviceSync implements SyncExtension {
                         .writeBytes(renderProperties(sections))
                         .toByteArray(),
                 true);
+    }
+
+    @Override
+    public boolean withholdsRoom(Room room) {
+        return citations.withholdsRoom(room);
     }
 
     /** Answers {@code /keys/changes}. The result also has the changes after the token {@code to}. */

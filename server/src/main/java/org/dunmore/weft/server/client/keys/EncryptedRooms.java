@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
@@ -19,6 +21,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
+import org.jspecify.annotations.Nullable;
 
 /** The encrypted rooms and their members, which are the joined and the invited users. It follows state changes on demand. */
 final class EncryptedRooms {
@@ -37,7 +40,23 @@ final class EncryptedRooms {
     /** One room at its last indexed state, which is empty while the room is not encrypted. */
     static final class IndexedRoom {
         final Set<String> localMembers = new LinkedHashSet<>();
+        private final Room room;
         private RoomState state = RoomState.EMPTY;
+        private @Nullable Set<String> servers;
+
+        private IndexedRoom(Room room) {
+            this.room = room;
+        }
+
+        /** Returns the servers of the members; in a large room only those of the joined ones. */
+        Set<String> getServers() {
+            if (servers == null) {
+                servers = state.size() > MAX_INDEXED_STATE_SIZE
+                        ? room.getServers().getJoinedServers()
+                        : streamMembers().map(Identifiers::getServerName).collect(Collectors.toUnmodifiableSet());
+            }
+            return servers;
+        }
 
         boolean hasMember(String userId) {
             return isMember(state.getMembership(userId));
@@ -76,9 +95,18 @@ final class EncryptedRooms {
                 .map(StateEvent::getStateKey);
     }
 
-    /** Sets the callback for each user whose membership {@link #updateIndex} finds changed. */
-    void setMembershipListener(BiConsumer<IndexedRoom, String> listener) {
-        membershipListener = listener;
+    /** Registers a callback for each user whose membership {@link #updateIndex} finds changed. */
+    void addMembershipListener(BiConsumer<IndexedRoom, String> listener) {
+        membershipListener = membershipListener.andThen(listener);
+    }
+
+    static Set<String> collectServers(Stream<IndexedRoom> rooms) {
+        return rooms.flatMap(room -> room.getServers().stream()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    Stream<IndexedRoom> streamRooms() {
+        updateIndex();
+        return indexedRooms.values().stream();
     }
 
     List<IndexedRoom> listRooms(String userId) {
@@ -99,7 +127,7 @@ final class EncryptedRooms {
                             .isEmpty()) {
                 RoomState state = room.getCurrentState();
                 updateRoom(
-                        indexedRooms.computeIfAbsent(room, _ -> new IndexedRoom()),
+                        indexedRooms.computeIfAbsent(room, IndexedRoom::new),
                         isEncrypted(state) ? state : RoomState.EMPTY);
             }
         }
@@ -118,6 +146,7 @@ final class EncryptedRooms {
             String userId =
                     requireNonNull(newEvent == null ? oldEvent : newEvent).getStateKey();
             if (isMember(membership) != isMember(oldMembership)) {
+                room.servers = null;
                 updateMember(room, userId, isMember(membership));
             }
             if (hasIndexed && membership != oldMembership && (isMember(membership) || isMember(oldMembership))) {

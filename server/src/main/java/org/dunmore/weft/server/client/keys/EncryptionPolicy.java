@@ -17,6 +17,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
@@ -31,9 +32,11 @@ public final class EncryptionPolicy {
     private static final String PUBLIC = JoinRule.PUBLIC.getJsonValue();
 
     private final ServerContext context;
+    private final RemoteKeys remoteKeys;
     private final int maxMemberCount;
 
-    EncryptionPolicy(ServerContext context) {
+    EncryptionPolicy(ServerContext context, RemoteKeys remoteKeys) {
+        this.remoteKeys = remoteKeys;
         this.context = context;
         maxMemberCount = context.config().client().maxEncryptedMembers();
     }
@@ -90,13 +93,39 @@ public final class EncryptionPolicy {
                     + " joined and invited users, and client.max_encrypted_members is " + maxMemberCount
                     + ": each room key costs 1.4 kB for each device");
         }
-        for (String userId : newMembers) {
-            if (!Identifiers.isUserOfServer(userId, context.serverName())) {
-                throw MatrixException.createForbiddenError(
-                        "room keys cannot reach " + userId + ", who belongs to another server");
-            }
+        return remoteKeys
+                .refreshRecords(newMembers)
+                .thenAccept(availabilities -> newMembers.forEach(userId -> {
+                    String serverName = Identifiers.getServerName(userId);
+                    Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
+                    requireMailbox(serverName, availability);
+                    if (availability == Availability.UNREACHABLE) {
+                        requireFallbackKey(userId);
+                    }
+                }));
+    }
+
+    /** Throws {@link MatrixException} if {@code serverName} cannot take to-device messages, even after a heal. */
+    static void requireMailbox(String serverName, Availability availability) {
+        if (availability == Availability.UNKNOWN) {
+            throw MatrixException.createNotFoundError("no server named " + serverName + " is known");
         }
-        return PERMITTED;
+        if (availability == Availability.UNSUPPORTED) {
+            throw MatrixException.createForbiddenError(
+                    "server " + serverName
+                            + " runs a release without end-to-end encryption, so keys cannot reach its users until its upgrade");
+        }
+    }
+
+    private void requireFallbackKey(String userId) {
+        UserKeys keys = remoteKeys.findUserKeys(userId);
+        if (keys == null || keys.object().path(UserKeys.FALLBACK_KEYS).isEmpty()) {
+            throw new MatrixException(
+                    502,
+                    "M_UNKNOWN",
+                    "the server of " + userId
+                            + " is unreachable, and this server has no fallback key of that user, who could not read the room; retry later");
+        }
     }
 
     private void requireJoinRule(String joinRule) {

@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.dunmore.weft.server.http.MatrixException;
@@ -22,23 +24,30 @@ final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
     private static final int MAX_CLAIMS_PER_REQUEST = 4096;
     private static final String FAILURES = "failures";
-    private static final String ONE_TIME_KEYS = "one_time_keys";
+    static final String ONE_TIME_KEYS = "one_time_keys";
 
     private final ServerContext context;
     private final LocalKeys localKeys;
+    private final RemoteKeys remoteKeys;
     private final OneTimeKeys oneTimeKeys;
     private final CrossSigning crossSigning;
 
-    KeyQueries(ServerContext context, LocalKeys localKeys, OneTimeKeys oneTimeKeys, CrossSigning crossSigning) {
+    KeyQueries(
+            ServerContext context,
+            LocalKeys localKeys,
+            RemoteKeys remoteKeys,
+            OneTimeKeys oneTimeKeys,
+            CrossSigning crossSigning) {
         this.context = context;
         this.localKeys = localKeys;
+        this.remoteKeys = remoteKeys;
         this.oneTimeKeys = oneTimeKeys;
         this.crossSigning = crossSigning;
     }
 
     @Nullable
     UserKeys findUserKeys(String userId) {
-        return isLocal(userId) ? localKeys.getUserKeys(userId) : null;
+        return isLocal(userId) ? localKeys.getUserKeys(userId) : remoteKeys.findUserKeys(userId);
     }
 
     CompletableFuture<Response> queryKeys(Request request, Session session) {
@@ -48,32 +57,66 @@ final class KeyQueries {
         ObjectNode response = JsonFields.createObject();
         List.of(UserKeys.DEVICE_KEYS, FAILURES).forEach(response::putObject);
         Stream.of(KeyUsage.values()).forEach(usage -> response.putObject(getSectionName(usage)));
-        return runInSlices(
-                        deviceIdsByUser,
-                        (userId, deviceIds) -> addUserKeys(response, session.userId(), userId, deviceIds))
+        return remoteKeys
+                .refreshRecords(deviceIdsByUser.keySet())
+                .thenCompose(availabilities -> runInSlices(deviceIdsByUser, (userId, deviceIds) -> {
+                    UserKeys keys = findUserKeys(userId);
+                    Availability availability =
+                            availabilities.getOrDefault(Identifiers.getServerName(userId), Availability.REACHABLE);
+                    // An earlier release stores no keys.
+                    if (keys != null
+                            || availability == Availability.REACHABLE
+                            || availability == Availability.UNSUPPORTED) {
+                        addUserKeys(
+                                response,
+                                session.userId(),
+                                userId,
+                                deviceIds,
+                                keys != null ? keys : new UserKeys(JsonFields.createObject()));
+                    } else {
+                        addFailure(response, userId);
+                    }
+                }))
                 .thenApply(_ -> Response.fromJson(response));
     }
 
+    /** A remote device whose server issues no key in time gets its replicated fallback key. */
     CompletableFuture<Response> claimKeys(Request request) {
         Map<DeviceAddress, String> algorithms = parseClaims(JsonFields.parseBody(request));
         ObjectNode response = JsonFields.createObject();
         List.of(ONE_TIME_KEYS, FAILURES).forEach(response::putObject);
-        return runInSlices(algorithms, (device, algorithm) -> {
+        return remoteKeys
+                .claimKeys(algorithms)
+                .thenCompose(claimedKeys -> runInSlices(algorithms, (device, algorithm) -> {
                     if (isLocal(device.userId())) {
                         addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm));
-                    } else {
+                        return;
+                    }
+                    ObjectNode key = claimedKeys.containsKey(device)
+                            ? claimedKeys.get(device)
+                            : remoteKeys.findFallbackKey(device, algorithm);
+                    addClaimedKey(response, device, key);
+                    if (key == null) {
                         addFailure(response, device.userId());
                     }
-                })
+                }))
                 .thenApply(_ -> Response.fromJson(response));
     }
 
-    private void addUserKeys(ObjectNode response, String requesterId, String userId, List<String> deviceIds) {
-        UserKeys keys = findUserKeys(userId);
-        if (keys == null) {
-            addFailure(response, userId);
-            return;
+    ObjectNode answerRemoteClaim(JsonFields query) {
+        if (!context.gateway().getServerLog().areRowsReady()) {
+            throw ClientErrors.createCatchingUpError("keys", "retry later");
         }
+        ObjectNode response = JsonFields.createObject();
+        response.putObject(ONE_TIME_KEYS);
+        parseClaims(query)
+                .forEach((device, algorithm) ->
+                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm)));
+        return response;
+    }
+
+    private void addUserKeys(
+            ObjectNode response, String requesterId, String userId, List<String> deviceIds, UserKeys keys) {
         ObjectNode devices = response.withObjectProperty(UserKeys.DEVICE_KEYS).putObject(userId);
         keys.getDeviceKeys().forEachEntry(devices::set);
         if (!deviceIds.isEmpty()) {

@@ -3,10 +3,12 @@ package org.dunmore.weft.server.client.keys;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.LoginEndpoints;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.timeline.SyncExtension;
 
 /** The part of the client API that end-to-end encryption needs (docs/encryption.md). */
@@ -16,26 +18,35 @@ public final class KeysApi {
 
     private final DeviceSync sync;
     private final EncryptionPolicy policy;
+    private final KeyCitations citations;
 
-    /** Adds the routes. {@code userWaker} makes the waiting sync requests of a user check for updates. */
+    /** Adds the routes. The wakers make the waiting sync requests of a user, or of a room's members, check for updates. */
     public KeysApi(
             ServerContext context,
             SessionRouter routes,
             Devices devices,
             LoginEndpoints logins,
-            Consumer<String> userWaker) {
+            RemoteQueries remoteQueries,
+            Consumer<String> userWaker,
+            Consumer<Room> roomWaker) {
         long runId = new SecureRandom().nextLong();
         EncryptedRooms rooms = new EncryptedRooms(context.rooms());
         DeviceListChanges changes = new DeviceListChanges(rooms, userWaker);
         LocalKeys localKeys = new LocalKeys(context, devices);
         OneTimeKeys oneTimeKeys = new OneTimeKeys(context, localKeys, runId);
         CrossSigning crossSigning = new CrossSigning(context.store(), localKeys, logins, changes);
-        KeyQueries queries = new KeyQueries(context, localKeys, oneTimeKeys, crossSigning);
+        RemoteKeys remoteKeys = new RemoteKeys(context, remoteQueries);
+        KeyQueries queries = new KeyQueries(context, localKeys, remoteKeys, oneTimeKeys, crossSigning);
         DeviceInboxes inboxes = new DeviceInboxes(context, userWaker);
         ToDeviceMessages messages = new ToDeviceMessages(context, routes, devices, inboxes);
-        sync = new DeviceSync(context.time(), localKeys, oneTimeKeys, inboxes, changes, runId);
-        policy = new EncryptionPolicy(context);
+        citations = new KeyCitations(context, roomWaker);
+        sync = new DeviceSync(context.time(), localKeys, oneTimeKeys, inboxes, changes, citations, runId);
+        policy = new EncryptionPolicy(context, remoteKeys);
 
+        new RecordPrefetcher(context, rooms).startPrefetching();
+        context.gateway().getMailbox().startMailbox(new KeyMailboxHandler(localKeys, changes, messages, rooms));
+        remoteQueries.addHandler(RemoteKeys.CLAIM_QUERY, queries::answerRemoteClaim);
+        localKeys.addChangeListener(userId -> context.gateway().getMailbox().invalidateRecord(userId));
         localKeys.addChangeListener(changes::handleKeyChange);
         devices.setDeletionListener((userId, deviceId) -> {
             DeviceAddress device = new DeviceAddress(userId, deviceId);
@@ -63,6 +74,10 @@ public final class KeysApi {
 
     public SyncExtension getSyncExtension() {
         return sync;
+    }
+
+    public KeyCitations getCitations() {
+        return citations;
     }
 
     public EncryptionPolicy getPolicy() {

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
@@ -45,6 +47,15 @@ final class LocalKeys {
     /** Registers a callback for each user whose {@link #getUserKeys} may have changed. */
     void addChangeListener(Consumer<String> listener) {
         changeListener = changeListener.andThen(listener);
+    }
+
+    /** Returns the users who have any row. */
+    List<String> listUserIds() {
+        return Stream.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS)
+                .flatMap(table -> context.store().streamKeys(table.createKey()))
+                .map(key -> new ByteReader(key, 1, key.length).readTrustedString())
+                .distinct()
+                .toList();
     }
 
     UserKeys getUserKeys(String userId) {

@@ -3,12 +3,20 @@ package org.dunmore.weft.server.client.keys;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.Session;
@@ -26,6 +34,12 @@ final class ToDeviceMessages {
     private static final int MAX_MESSAGES_PER_REQUEST = 4096;
     private static final int MAX_TRANSACTIONS_PER_DEVICE = 128;
     private static final int TRANSACTION_HASH_BYTES = 12;
+    private static final long QUOTA_RETRY_MILLIS = 60_000;
+
+    /** A payload takes no further message once it has this size. */
+    private static final int MAX_PAYLOAD_BYTES = 16 << 10;
+
+    private static final int MAX_MESSAGES_PER_PAYLOAD = 16;
     private static final String TRANSACTION_HASHES = "hashes";
     private static final String ALL_DEVICES = "*";
 
@@ -68,12 +82,61 @@ final class ToDeviceMessages {
         transactions.delete(device.toKey());
     }
 
-    private void routeMessages(String senderId, String type, List<DeviceMessage> messages) {
-        if (!messages.stream()
-                .allMatch(message -> Identifiers.isUserOfServer(message.recipient.userId(), context.serverName()))) {
-            throw MatrixException.createForbiddenError("this server sends no to-device messages to other servers");
+    /** Stores the messages of a payload from {@code origin}. Throws {@link MalformedDataException}. */
+    void deliverPayload(String origin, byte[] payload) {
+        ByteReader reader = new ByteReader(payload);
+        String senderId = reader.readString(Identifiers.MAX_BYTES, "sender length");
+        String type = reader.readString(Identifiers.MAX_BYTES, "type length");
+        if (!Identifiers.isUserId(senderId) || !Identifiers.isUserOfServer(senderId, origin)) {
+            throw new MalformedDataException("the sender is no user of " + origin);
         }
-        messages.forEach(message -> deliverMessage(senderId, senderId, type, message));
+        for (int count = 0; count < MAX_MESSAGES_PER_PAYLOAD && reader.getRemaining() > 0; count++) {
+            DeviceAddress recipient = DeviceAddress.read(reader);
+            ObjectNode content = Json.parseObject(reader.readSizedBytes(MAX_CONTENT_BYTES, "content length"));
+            if (content == null || !Identifiers.isUserOfServer(recipient.userId(), context.serverName())) {
+                throw new MalformedDataException("a message has no JSON object or no local recipient");
+            }
+            deliverMessage(origin, senderId, type, new DeviceMessage(recipient, content));
+        }
+    }
+
+    /** Stores all of {@code messages}, or none. */
+    private void routeMessages(String senderId, String type, List<DeviceMessage> messages) {
+        Map<String, List<DeviceMessage>> messagesByServer = messages.stream()
+                .collect(Collectors.groupingBy(
+                        message -> Identifiers.getServerName(message.recipient.userId()),
+                        TreeMap::new,
+                        Collectors.toList()));
+        List<DeviceMessage> localMessages =
+                Objects.requireNonNullElse(messagesByServer.remove(context.serverName()), List.of());
+        messagesByServer.keySet().forEach(destination -> requireQueue(senderId, destination));
+        localMessages.forEach(message -> deliverMessage(senderId, senderId, type, message));
+        messagesByServer.forEach(
+                (destination, remoteMessages) -> sendPayloads(senderId, type, destination, remoteMessages.iterator()));
+    }
+
+    private void requireQueue(String senderId, String destination) {
+        MailboxGateway mailbox = context.gateway().getMailbox();
+        EncryptionPolicy.requireMailbox(destination, mailbox.getAvailability(destination));
+        if (!mailbox.hasQuota(senderId, destination)) {
+            throw MatrixException.createLimitExceededError(
+                    "the user's undelivered to-device messages for " + destination
+                            + " or for all servers are at their limit",
+                    QUOTA_RETRY_MILLIS);
+        }
+    }
+
+    private void sendPayloads(String senderId, String type, String destination, Iterator<DeviceMessage> messages) {
+        while (messages.hasNext()) {
+            ByteWriter payload = new ByteWriter().writeString(senderId).writeString(type);
+            for (int count = 0;
+                    count < MAX_MESSAGES_PER_PAYLOAD && payload.size() < MAX_PAYLOAD_BYTES && messages.hasNext();
+                    count++) {
+                DeviceMessage message = messages.next();
+                message.recipient.write(payload).writeSizedBytes(JsonFields.serializeValue(message.content));
+            }
+            context.gateway().getMailbox().sendPayload(senderId, destination, payload.toByteArray());
+        }
     }
 
     private void deliverMessage(String source, String senderId, String type, DeviceMessage message) {

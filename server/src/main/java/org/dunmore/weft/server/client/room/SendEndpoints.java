@@ -19,6 +19,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.keys.KeyCitations;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -33,6 +34,7 @@ public final class SendEndpoints {
     private final Memberships memberships;
     private final Aliases aliases;
     private final LevelEdits levelEdits;
+    private final KeyCitations keyCitations;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -42,6 +44,7 @@ public final class SendEndpoints {
             Memberships memberships,
             Aliases aliases,
             LevelEdits levelEdits,
+            KeyCitations keyCitations,
             Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
@@ -49,6 +52,7 @@ public final class SendEndpoints {
         this.memberships = memberships;
         this.aliases = aliases;
         this.levelEdits = levelEdits;
+        this.keyCitations = keyCitations;
         this.views = views;
     }
 
@@ -94,6 +98,7 @@ public final class SendEndpoints {
                     requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
                 }
                 RelationRules.validateRelation(views.apply(room), session.userId(), type, content.object());
+                keyCitations.addCitations(room, session.userId(), type, content.object());
                 return rooms.authorEvent(room, session.userId(), type, null, content.object());
             });
             return createResponse(event);

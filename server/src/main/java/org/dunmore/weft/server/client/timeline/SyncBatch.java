@@ -35,6 +35,7 @@ final class SyncBatch {
     private static final Comparator<PlannedRoom> BACKLOG_ORDER = Comparator.comparingInt(PlannedRoom::backlog);
 
     private final TimelineServices services;
+    private final SyncExtension extension;
     private final SyncRegistry registry;
     private final Viewer viewer;
     private final SyncUser user;
@@ -67,12 +68,14 @@ final class SyncBatch {
     /** With {@code skipsBacklogs}, no long backlog advances. */
     SyncBatch(
             TimelineServices services,
+            SyncExtension extension,
             Viewer viewer,
             SyncUser user,
             SyncOptions options,
             SyncToken since,
             boolean skipsBacklogs) {
         this.services = services;
+        this.extension = extension;
         this.viewer = viewer;
         this.user = user;
         this.options = options;
@@ -206,6 +209,11 @@ final class SyncBatch {
     }
 
     private void readRoom(PlannedRoom planned) {
+        if (!planned.progress.isInitial()
+                && extension.withholdsRoom(planned.room.view().getRoom())) {
+            keepRoomPending(planned);
+            return;
+        }
         ReadAccess access = planned.room.view().getAccess(viewer.userId());
         RoomReader reader = new RoomReader(
                 services,
@@ -345,8 +353,12 @@ final class SyncBatch {
     }
 
     private void deferRoom(PlannedRoom planned) {
-        Room room = planned.room.view().getRoom();
         hasBacklog = true;
+        keepRoomPending(planned);
+    }
+
+    private void keepRoomPending(PlannedRoom planned) {
+        Room room = planned.room.view().getRoom();
         pendingRooms.put(room.getNumber(), planned.progress);
         if (planned.progress.cursor() != null) {
             timelineRoomIds.add(room.getId());

@@ -213,7 +213,7 @@ final class SyncEndpoint {
                 SyncBatch batch = unfinishedBatch;
                 if (batch == null) {
                     user.removeWaiter(this);
-                    batch = new SyncBatch(services, viewer, user, options, token, bulkTask != null);
+                    batch = new SyncBatch(services, extension, viewer, user, options, token, bulkTask != null);
                     batchWakeCount = user.wakeCount;
                 }
                 releaseBatch();

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import org.dunmore.weft.core.graph.Room;
 import org.jspecify.annotations.Nullable;
 
 /** The top-level sections of a sync response that belong to a device. Their position is a suffix of the sync token. */
@@ -16,6 +17,11 @@ public interface SyncExtension {
 
     /** May be called several times for one request. {@code cursor} is null in an initial sync. */
     Update readUpdate(Viewer viewer, @Nullable String cursor);
+
+    /** Returns whether an incremental sync must leave {@code room} for later. The extension wakes its members when that ends. */
+    default boolean withholdsRoom(Room room) {
+        return false;
+    }
 
     /** Returns the cursor that ends {@code token}, or an empty string. */
     static String getCursor(String token) {

@@ -99,6 +99,11 @@ public final class TimelineApi {
         services.registry().wakeUser(userId);
     }
 
+    /** Makes the waiting sync requests of the members of {@code room} read it again. */
+    public void wakeMembers(Room room) {
+        services.registry().handleRoomChange(room);
+    }
+
     /** Call it after each new receipt in {@code room}. */
     public void handleReceipt(Room room) {
         services.registry().handleRoomChange(room);

@@ -1,0 +1,79 @@
+package org.dunmore.weft.federation.mailbox;
+
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Hpke;
+import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.crypto.SigningKey;
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One payload, signed by its origin and encrypted to its destination.
+ *
+ * @param position increases within the queue. A payload gets a new one whenever the origin rebuilds its queue
+ * @param previousPosition that of the batch which the destination must apply first, or 0 if all earlier ones are acknowledged
+ * @param payloadId never changes, so that the destination applies a payload once
+ */
+record Batch(QueueId queueId, long position, long previousPosition, long payloadId) {
+    /** Leaves space above any position that a peer names. */
+    static final long MAX_POSITION = Long.MAX_VALUE - (Long.MAX_VALUE >> 4);
+
+    static Batch parseHeader(byte[] signedBytes) {
+        return readHeader(Signatures.openFields(signedBytes));
+    }
+
+    byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload) {
+        ByteWriter fields = writeHeader();
+        byte[] header = fields.toByteArray();
+        byte[] seed = Sha256.hash(new ByteWriter()
+                .writeBytes(context.node().identity().signingKey().extractSeed())
+                .writeAscii("weft mailbox v1 ephemeral key\0")
+                .writeBytes(recipientKey.toBytes())
+                .writeBytes(header)
+                .writeBytes(payload)
+                .toByteArray());
+        HPKEContextWithEncapsulation cipher = Hpke.createSender(recipientKey, header, seed);
+        try {
+            fields.writeBytes(cipher.getEncapsulation()).writeBytes(cipher.seal(new byte[0], payload));
+        } catch (InvalidCipherTextException e) {
+            throw new IllegalStateException("cannot encrypt to the key " + recipientKey, e);
+        }
+        return context.signatures().appendSignature(Signatures.Domain.BATCH, fields);
+    }
+
+    /** Returns null unless the batch is encrypted to {@code ownKey}. */
+    static byte @Nullable [] openPayload(SigningKey ownKey, byte[] signedBytes) {
+        ByteReader reader = Signatures.openFields(signedBytes);
+        byte[] header = readHeader(reader).writeHeader().toByteArray();
+        try {
+            return Hpke.createReceiver(ownKey, reader.readBytes(Hpke.ENCAPSULATION_BYTES), header)
+                    .open(new byte[0], reader.readBytes(reader.getRemaining()));
+        } catch (InvalidCipherTextException | IllegalStateException | MalformedDataException _) {
+            return null;
+        }
+    }
+
+    private static Batch readHeader(ByteReader reader) {
+        return new Batch(QueueId.read(reader), readPosition(reader), readPosition(reader), readPosition(reader));
+    }
+
+    static long readPosition(ByteReader reader) {
+        long position = reader.readVarlong();
+        if (position > MAX_POSITION) {
+            throw new MalformedDataException("position " + position + " exceeds " + MAX_POSITION);
+        }
+        return position;
+    }
+
+    private ByteWriter writeHeader() {
+        return queueId.write(new ByteWriter())
+                .writeVarint(position)
+                .writeVarint(previousPosition)
+                .writeVarint(payloadId);
+    }
+}

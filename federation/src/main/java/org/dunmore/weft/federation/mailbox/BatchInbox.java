@@ -1,0 +1,71 @@
+package org.dunmore.weft.federation.mailbox;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/** Applies the batches for this server: each after its predecessor, and each payload once. */
+final class BatchInbox {
+    /** The numbers of an origin that are kept. They cover the payloads that it retains, and their positions. */
+    private static final int MAX_NUMBERS_PER_ORIGIN = 32_768;
+
+    private static final int EVICTED_NUMBER_COUNT = 1024;
+
+    private final MailboxContext context;
+    private final KeyValueStore store;
+
+    BatchInbox(MailboxContext context) {
+        this.context = context;
+        store = context.getStore();
+    }
+
+    /** Takes a batch whose signature is verified. */
+    BatchOutcome applyBatch(Batch batch, byte[] signedBytes) {
+        String origin = batch.queueId().origin();
+        if (hasNumber(origin, batch.position())) {
+            return BatchOutcome.DUPLICATE;
+        }
+        if (batch.previousPosition() != 0 && !hasNumber(origin, batch.previousPosition())) {
+            return BatchOutcome.UNUSABLE;
+        }
+        boolean isNew = !hasNumber(origin, batch.payloadId());
+        if (isNew) {
+            byte[] payload = Batch.openPayload(context.node().identity().signingKey(), signedBytes);
+            if (payload == null) {
+                return BatchOutcome.UNUSABLE;
+            }
+            Payloads.applyPayload(context, origin, payload);
+            addNumber(origin, batch.payloadId());
+        }
+        addNumber(origin, batch.position());
+        BatchReceipt.signReceipt(context.signatures(), batch).storeIfHighest(store);
+        return isNew ? BatchOutcome.NEW : BatchOutcome.DUPLICATE;
+    }
+
+    /** Returns whether a batch with {@code number} as its position or its payload's ID is applied. */
+    boolean hasNumber(String origin, long number) {
+        return store.get(createKey(origin, number)) != null;
+    }
+
+    private void addNumber(String origin, long number) {
+        byte[] countKey = startKey(origin).toByteArray();
+        byte[] storedCount = store.get(countKey);
+        int count = storedCount == null ? 0 : new ByteReader(storedCount).readVarint();
+        if (count >= MAX_NUMBERS_PER_ORIGIN) {
+            store.listKeys(createKey(origin, 0), createKey(origin, Long.MAX_VALUE), EVICTED_NUMBER_COUNT)
+                    .forEach(store::delete);
+            count -= EVICTED_NUMBER_COUNT;
+        }
+        store.put(createKey(origin, number), new byte[0]);
+        store.put(countKey, new ByteWriter().writeVarint(count + 1L).toByteArray());
+    }
+
+    private static byte[] createKey(String origin, long number) {
+        return startKey(origin).writeLong(number).toByteArray();
+    }
+
+    private static ByteWriter startKey(String origin) {
+        return Table.MAILBOX_APPLIED.startKey().writeString(origin);
+    }
+}

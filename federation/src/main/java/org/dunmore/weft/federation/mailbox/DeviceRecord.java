@@ -1,0 +1,72 @@
+package org.dunmore.weft.federation.mailbox;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.Compression;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's signed statement of one user's public keys. A higher version replaces a lower one.
+ *
+ * @param subject a user ID; or a server name, in the empty record whose version that server raises after each data loss
+ * @param version the generation of the signing key, followed by {@link #COUNTER_BITS} bits of a counter
+ */
+record DeviceRecord(String subject, long version, byte[] signedBytes) {
+    private static final int COUNTER_BITS = 44;
+
+    /** Steps are random, so that a restored disk is unlikely to repeat a version with another body. */
+    private static final int MAX_VERSION_STEP = 4096;
+
+    private static final Compression COMPRESSION = new Compression(3, 256);
+
+    /** The counter starts at the time, so that a disk that has lost {@code previousVersion} usually exceeds it at once. */
+    static DeviceRecord signRecord(
+            NodeContext context, Signatures signatures, String subject, long previousVersion, byte[] body) {
+        long generation = context.identity().certificate().generation();
+        long version = 1
+                + context.scheduler().drawRandom(MAX_VERSION_STEP)
+                + Math.max(
+                        previousVersion,
+                        (generation << COUNTER_BITS)
+                                + Math.clamp(context.scheduler().getWallMillis(), 0, 1L << (COUNTER_BITS - 1)));
+        ByteWriter fields = new ByteWriter().writeString(subject).writeVarint(version);
+        COMPRESSION.writeBlock(body, 0, body.length, fields);
+        return new DeviceRecord(subject, version, signatures.appendSignature(Signatures.Domain.RECORD, fields));
+    }
+
+    static DeviceRecord parseRecord(byte[] signedBytes) {
+        ByteReader reader = Signatures.openFields(signedBytes);
+        return new DeviceRecord(
+                reader.readString(Identifiers.MAX_BYTES, "subject length"), reader.readVarlong(), signedBytes);
+    }
+
+    static long computeId(String subject) {
+        return ByteReader.getLong(Sha256.hash(subject.getBytes(UTF_8)), 0) >>> (Long.SIZE - IdRange.ID_BITS);
+    }
+
+    boolean isOfUser() {
+        return Identifiers.isUserId(subject);
+    }
+
+    String getOrigin() {
+        return isOfUser() ? Identifiers.getServerName(subject) : subject;
+    }
+
+    boolean hasGeneration(@Nullable ServerCertificate certificate) {
+        return certificate != null && version >>> COUNTER_BITS == certificate.generation();
+    }
+
+    /** Throws {@code MalformedDataException} if the body does not decompress. */
+    byte[] readBody() {
+        ByteReader reader = Signatures.openFields(signedBytes);
+        reader.readSection();
+        reader.readVarlong();
+        return Compression.readBlock(reader, MailboxGateway.MAX_BODY_BYTES);
+    }
+}

@@ -1,0 +1,147 @@
+package org.dunmore.weft.federation.mailbox;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
+import org.jspecify.annotations.Nullable;
+
+/** The batches of other origins that this server stores and forwards. They are copies, so it may refuse or delete any. */
+final class ForwardedQueues {
+    private static final int MAX_BYTES_PER_ORIGIN = 32 << 20;
+    private static final int MAX_BYTES = 256 << 20;
+    private static final int MAX_QUEUE_COUNT = 4096;
+
+    /** A queue is deleted after this much running time without a new batch or receipt. */
+    private static final long EXPIRY_MILLIS = Duration.ofDays(30).toMillis();
+
+    private final MailboxContext context;
+    private final KeyValueStore store;
+    private final Map<QueueId, ForwardedQueue> queues = new LinkedHashMap<>();
+    private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
+    private int byteCount;
+
+    ForwardedQueues(MailboxContext context) {
+        this.context = context;
+        store = context.getStore();
+    }
+
+    void loadQueues() {
+        store.scanPrefix(Table.MAILBOX_FORWARDED.createKey(), (key, batch) -> {
+            addByteCount(
+                    queues.computeIfAbsent(BatchQueue.getQueueId(key), ForwardedQueue::new).queueId,
+                    MailboxContext.countBytes(batch));
+            return true;
+        });
+    }
+
+    Collection<? extends BatchQueue> getQueues() {
+        return queues.values();
+    }
+
+    @Nullable
+    BatchQueue findQueue(QueueId queueId) {
+        return queues.get(queueId);
+    }
+
+    /** Returns the position up to which this server holds the queue's batches or their receipt. */
+    long getHeldPosition(QueueId queueId) {
+        BatchQueue queue = findQueue(queueId);
+        return queue == null
+                ? BatchReceipt.getAcknowledgedPosition(store, queueId)
+                : queue.findPreviousPosition(Long.MAX_VALUE);
+    }
+
+    boolean hasSpace(QueueId queueId) {
+        return byteCount < MAX_BYTES
+                && byteCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_BYTES_PER_ORIGIN
+                && (queues.size() < MAX_QUEUE_COUNT || queues.containsKey(queueId))
+                && context.peers().findPeer(queueId.destination()) != null;
+    }
+
+    /** Takes a batch whose signature is verified. */
+    BatchOutcome addBatch(Batch batch, byte[] signedBytes) {
+        long heldPosition = getHeldPosition(batch.queueId());
+        if (batch.position() <= heldPosition) {
+            return BatchOutcome.DUPLICATE;
+        }
+        if (batch.previousPosition() > heldPosition) {
+            return BatchOutcome.UNUSABLE;
+        }
+        ForwardedQueue queue = queues.computeIfAbsent(batch.queueId(), ForwardedQueue::new);
+        store.put(queue.createKey(batch.position()), signedBytes);
+        addByteCount(batch.queueId(), MailboxContext.countBytes(signedBytes));
+        queue.lastProgressMillis = context.getScheduler().getNow();
+        queue.wakeQueue();
+        return BatchOutcome.NEW;
+    }
+
+    /** Takes a receipt whose signature is verified, and passes it to the queue's peers. Returns whether it deleted batches. */
+    boolean applyReceipt(BatchReceipt receipt, @Nullable Connection source) {
+        ForwardedQueue queue = queues.get(receipt.queueId());
+        if (context.peers().findPeer(receipt.queueId().origin()) == null
+                || !receipt.storeIfHighest(store)
+                || queue == null) {
+            return false;
+        }
+        List<byte[]> keys = queue.listKeys(receipt.position());
+        if (!keys.isEmpty()) {
+            queue.getConnections().stream()
+                    .filter(connection -> !connection.equals(source))
+                    .forEach(connection -> connection.sendMessage(receipt.toMessage()));
+            queue.lastProgressMillis = context.getScheduler().getNow();
+            deleteBatches(queue, keys);
+        }
+        return !keys.isEmpty();
+    }
+
+    void deleteExpiredQueues() {
+        for (ForwardedQueue queue : List.copyOf(queues.values())) {
+            if (context.getScheduler().getNow() - queue.lastProgressMillis > EXPIRY_MILLIS) {
+                deleteBatches(queue, queue.listKeys(Batch.MAX_POSITION));
+            }
+        }
+    }
+
+    private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
+        for (byte[] key : keys) {
+            addByteCount(queue.queueId, -MailboxContext.countBytes(requireNonNull(store.get(key))));
+            store.delete(key);
+        }
+        if (queue.isEmpty()) {
+            queues.remove(queue.queueId);
+        }
+    }
+
+    private void addByteCount(QueueId queueId, int difference) {
+        byteCountsByOrigin.merge(queueId.origin(), difference, Integer::sum);
+        byteCount += difference;
+    }
+
+    private final class ForwardedQueue extends BatchQueue {
+        long lastProgressMillis;
+
+        ForwardedQueue(QueueId queueId) {
+            super(ForwardedQueues.this.context, queueId, Table.MAILBOX_FORWARDED);
+            lastProgressMillis = context.getScheduler().getNow();
+        }
+
+        @Override
+        byte @Nullable [] readBatch(long position) {
+            return store.get(createKey(position));
+        }
+
+        @Override
+        boolean prepareQueue() {
+            return true;
+        }
+    }
+}

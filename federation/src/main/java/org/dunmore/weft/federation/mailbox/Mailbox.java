@@ -1,0 +1,246 @@
+package org.dunmore.weft.federation.mailbox;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
+import org.dunmore.weft.federation.wire.MailboxMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Replicates device records and delivers to-device messages between servers (docs/mailbox.md). Without keys it sends nothing. */
+public final class Mailbox implements MailboxGateway {
+    private static final int BASE_COST = 200;
+    private static final int SIGNATURE_COST = 100;
+    private static final int BYTES_PER_COST_UNIT = 20;
+    private static final long SWEEP_INTERVAL_MILLIS = 3_600_000;
+    private static final long SWEEP_TASK_INTERVAL_MILLIS = 1000;
+
+    private final MailboxContext context;
+    private final RecordRequests requests;
+    private final RecordResponder responder;
+    private final RecordGossip gossip;
+    private final RecordPuller sitePuller;
+    private final RecordPuller sharedPuller;
+    private final RecordPublisher publisher;
+    private final OutboundQueues outboundQueues;
+    private final ForwardedQueues forwardedQueues;
+    private final BatchInbox inbox;
+    private final BatchReceiver receiver;
+    private @Nullable MailboxHandler handler;
+
+    public Mailbox(NodeContext node, PeerManager peers, ServerLogGate serverLog, RecoveryGate recovery) {
+        Signatures signatures = new Signatures(node.identity(), peers.getDirectory());
+        context = new MailboxContext(
+                node,
+                peers,
+                new MailboxPeers(peers),
+                signatures,
+                new RecordStore(node.store(), signatures),
+                serverLog,
+                () -> requireNonNull(handler));
+        requests = new RecordRequests(context);
+        responder = new RecordResponder(context);
+        gossip = new RecordGossip(context);
+        sitePuller = new RecordPuller(context, requests);
+        sharedPuller = new RecordPuller(context, requests);
+        outboundQueues = new OutboundQueues(context);
+        forwardedQueues = new ForwardedQueues(context);
+        inbox = new BatchInbox(context);
+        receiver = new BatchReceiver(context, inbox, outboundQueues, forwardedQueues);
+        publisher = new RecordPublisher(context, recovery, outboundQueues);
+    }
+
+    @Override
+    public void startMailbox(MailboxHandler value) {
+        handler = value;
+        context.records().addListener(this::handleRecord);
+        outboundQueues.loadQueues();
+        forwardedQueues.loadQueues();
+        streamQueues().forEach(BatchQueue::wakeQueue);
+        publisher.startPublishing();
+        scheduleSweep(new ArrayDeque<>());
+    }
+
+    @Override
+    public void invalidateRecord(String userId) {
+        publisher.invalidateRecord(userId);
+    }
+
+    @Override
+    public boolean hasRecord(String userId) {
+        return context.records().getVersion(DeviceRecord.computeId(userId)) != 0;
+    }
+
+    @Override
+    public byte @Nullable [] findRecordBody(String userId) {
+        DeviceRecord record = context.records().findRecord(userId);
+        try {
+            return record == null ? null : record.readBody();
+        } catch (MalformedDataException _) {
+            return null;
+        }
+    }
+
+    @Override
+    public CompletableFuture<MailboxGateway.Availability> fetchRecords(String serverName, Collection<String> userIds) {
+        return requests.fetchRecords(
+                serverName, userIds.stream().map(DeviceRecord::computeId).toList());
+    }
+
+    @Override
+    public MailboxGateway.Availability getAvailability(String serverName) {
+        return context.peers().getAvailability(serverName);
+    }
+
+    @Override
+    public boolean hasQuota(String senderId, String destination) {
+        return outboundQueues.hasQuota(senderId, destination);
+    }
+
+    @Override
+    public void sendPayload(String senderId, String destination, byte[] payload) {
+        outboundQueues.addPayload(senderId, destination, Payloads.wrapMessages(payload));
+    }
+
+    @Override
+    public long findLastPendingPayload(String senderId, String destination) {
+        OutboundQueue queue = outboundQueues.findQueue(destination);
+        return queue == null ? 0 : queue.getUsage(senderId).lastPayloadId();
+    }
+
+    @Override
+    public boolean hasAppliedPayload(String origin, long payloadId) {
+        return inbox.hasNumber(origin, payloadId);
+    }
+
+    public MailboxExport startExport(String recipient) {
+        return new MailboxExport(context, responder, streamQueues(), recipient);
+    }
+
+    public void applyBundleMessage(MailboxMessage message) {
+        switch (message) {
+            case MailboxMessage.RecordList list -> importRecords(list);
+            case MailboxMessage.SignedBatch batch -> receiver.storeBatch(batch.bytes());
+            case MailboxMessage.SignedReceipt receipt -> receiver.applyReceipt(receipt.bytes(), null);
+            default -> {}
+        }
+    }
+
+    public void handleHello(Connection connection) {
+        context.peers().handleHello(connection);
+        gossip.handleHello(connection);
+        streamQueues().filter(BatchQueue::isPending).forEach(BatchQueue::wakeQueue);
+    }
+
+    /** The peer may have a new key. */
+    public void handlePeerChanged(Peer peer) {
+        wakeOutboundQueue(peer.getName());
+        sitePuller.handlePeerChanged();
+        sharedPuller.handlePeerChanged();
+    }
+
+    public void handleDisconnected(Connection connection) {
+        sitePuller.handleDisconnected(connection);
+        sharedPuller.handleDisconnected(connection);
+        requests.handleDisconnected(connection);
+    }
+
+    /** Returns the cost of {@code message}. The peer's budget does not pay for one that was requested or brought progress. */
+    public long handleMessage(Connection connection, MailboxMessage message) {
+        long cost = BASE_COST
+                + listSignedData(message).stream()
+                        .mapToLong(bytes -> SIGNATURE_COST + (long) bytes.length / BYTES_PER_COST_UNIT)
+                        .sum();
+        if (handler != null && routeMessage(connection, message)) {
+            connection.grantAllowance(cost);
+        }
+        return cost;
+    }
+
+    private boolean routeMessage(Connection connection, MailboxMessage message) {
+        switch (message) {
+            case MailboxMessage.RecordDigest(long digest) -> {
+                if (!context.node().settings().metered()) {
+                    (connection.getPeer().isShared() ? sharedPuller : sitePuller).handleDigest(connection, digest);
+                }
+            }
+            case MailboxMessage.Request request -> responder.handleRequest(connection, request);
+            case MailboxMessage.Reply reply -> {
+                if (reply instanceof MailboxMessage.RecordList list) {
+                    importRecords(list);
+                }
+                return requests.handleReply(connection, reply);
+            }
+            case MailboxMessage.QueueOffer offer -> receiver.handleOffer(connection, offer.queueId());
+            case MailboxMessage.QueueStatus status -> receiver.handleStatus(connection, status);
+            case MailboxMessage.SignedBatch batch -> {
+                return receiver.handleBatch(connection, batch.bytes());
+            }
+            case MailboxMessage.SignedReceipt receipt -> {
+                return receiver.applyReceipt(receipt.bytes(), connection);
+            }
+        }
+        return false;
+    }
+
+    private static List<byte[]> listSignedData(MailboxMessage message) {
+        return switch (message) {
+            case MailboxMessage.RecordList list -> list.records();
+            case MailboxMessage.SignedBatch batch -> List.of(batch.bytes());
+            case MailboxMessage.SignedReceipt receipt -> List.of(receipt.bytes());
+            default -> List.of();
+        };
+    }
+
+    private void importRecords(MailboxMessage.RecordList list) {
+        if (context.isStorageAvailable()) {
+            list.records().forEach(context.records()::importRecord);
+        }
+    }
+
+    private void handleRecord(DeviceRecord record) {
+        if (record.getOrigin().equals(context.getServerName())) {
+            publisher.handleOwnRecord(record);
+        } else if (record.isOfUser()) {
+            context.getHandler().handleRecordChange(record.subject());
+        } else {
+            wakeOutboundQueue(record.subject());
+        }
+    }
+
+    private void wakeOutboundQueue(String destination) {
+        OutboundQueue queue = outboundQueues.findQueue(destination);
+        if (queue != null) {
+            queue.wakeQueue();
+        }
+    }
+
+    private void scheduleSweep(ArrayDeque<Runnable> tasks) {
+        Scheduler scheduler = context.getScheduler();
+        scheduler.scheduleAction(
+                scheduler.getNow() + (tasks.isEmpty() ? SWEEP_INTERVAL_MILLIS : SWEEP_TASK_INTERVAL_MILLIS), () -> {
+                    if (tasks.isEmpty()) {
+                        tasks.addAll(outboundQueues.listSweepTasks());
+                        tasks.add(forwardedQueues::deleteExpiredQueues);
+                    } else if (context.isStorageAvailable()) {
+                        tasks.remove().run();
+                    }
+                    scheduleSweep(tasks);
+                });
+    }
+
+    private Stream<BatchQueue> streamQueues() {
+        return Stream.concat(outboundQueues.getQueues().stream(), forwardedQueues.getQueues().stream());
+    }
+}

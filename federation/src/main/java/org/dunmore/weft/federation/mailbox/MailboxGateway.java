@@ -1,0 +1,49 @@
+package org.dunmore.weft.federation.mailbox;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What the client API uses of the {@link Mailbox}. The bodies of records and the payloads are opaque here. */
+public interface MailboxGateway {
+    /** The limit on the body of a record, and on a payload. */
+    int MAX_BODY_BYTES = 320 << 10;
+
+    /** What is known of another server. */
+    enum Availability {
+        /** It is connected, or no attempt to reach it has failed. */
+        REACHABLE,
+        UNREACHABLE,
+        /** Its release has no mailbox. */
+        UNSUPPORTED,
+        /** The directory does not list it. */
+        UNKNOWN
+    }
+
+    /** Starts the mailbox. Call it once, before the first poll. */
+    void startMailbox(MailboxHandler handler);
+
+    /** Publishes the record of the local {@code userId} soon, if its body has changed. */
+    void invalidateRecord(String userId);
+
+    boolean hasRecord(String userId);
+
+    /** Returns null if this server has no record of {@code userId}. */
+    byte @Nullable [] findRecordBody(String userId);
+
+    /** Fetches newer records from their origin. Completes within a few seconds, with {@code REACHABLE} if it has answered. */
+    CompletableFuture<Availability> fetchRecords(String serverName, Collection<String> userIds);
+
+    Availability getAvailability(String serverName);
+
+    /** Returns whether the undelivered payloads of {@code senderId} are below their quotas. */
+    boolean hasQuota(String senderId, String destination);
+
+    /** Stores {@code payload} until {@code destination} has passed it to its handler, after the earlier ones. */
+    void sendPayload(String senderId, String destination, byte[] payload);
+
+    /** Returns the ID of the last payload of {@code senderId} if {@code destination} has not acknowledged it, or else 0. */
+    long findLastPendingPayload(String senderId, String destination);
+
+    boolean hasAppliedPayload(String origin, long payloadId);
+}

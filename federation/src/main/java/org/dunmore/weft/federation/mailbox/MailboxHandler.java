@@ -1,0 +1,25 @@
+package org.dunmore.weft.federation.mailbox;
+
+import java.util.Collection;
+import java.util.Set;
+
+/** What the {@link Mailbox} needs of the client API. */
+public interface MailboxHandler {
+    /** Returns the local users who may have keys. */
+    Collection<String> listLocalUsers();
+
+    /** Returns the current body of a local user's record, which is empty if the user has no keys. */
+    byte[] createRecordBody(String userId);
+
+    /** Reports a newer record of a remote user. */
+    void handleRecordChange(String userId);
+
+    /** Stores the messages in {@code payload}. May throw {@code MalformedDataException}, which discards the rest. */
+    void deliverPayload(String origin, byte[] payload);
+
+    /** Returns the servers of the encrypted rooms of {@code userId}. */
+    Set<String> listRoomServers(String userId);
+
+    /** Returns the servers of the encrypted rooms that {@code origin} and {@code destination} share. */
+    Set<String> listSharedRoomServers(String origin, String destination);
+}

@@ -1,0 +1,67 @@
+package org.dunmore.weft.federation.mailbox;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.DialPriority;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.wire.MailboxMessage;
+import org.jspecify.annotations.Nullable;
+
+/** Which servers have a mailbox, and the connections to them. */
+final class MailboxPeers {
+    private final PeerManager peers;
+    private final Set<String> unsupportedNames = new HashSet<>();
+
+    MailboxPeers(PeerManager peers) {
+        this.peers = peers;
+    }
+
+    void handleHello(Connection connection) {
+        if (connection.hasFeature(MailboxMessage.FEATURE)) {
+            unsupportedNames.remove(connection.getPeer().getName());
+        } else {
+            unsupportedNames.add(connection.getPeer().getName());
+        }
+    }
+
+    Availability getAvailability(String serverName) {
+        Peer peer = findPeer(serverName);
+        if (peer == null) {
+            return Availability.UNKNOWN;
+        }
+        if (unsupportedNames.contains(serverName)) {
+            return Availability.UNSUPPORTED;
+        }
+        return peer.isUnreachable() ? Availability.UNREACHABLE : Availability.REACHABLE;
+    }
+
+    /** Returns null unless the directory has a descriptor of the server. */
+    @Nullable
+    Peer findPeer(String serverName) {
+        Peer peer = peers.getDirectory().findPeer(serverName);
+        return peer == null || peer.findCurrentKey() == null ? null : peer;
+    }
+
+    /** Returns null unless the server is connected and has named the mailbox as a feature. */
+    @Nullable
+    Connection findConnection(String serverName) {
+        Peer peer = peers.getDirectory().findPeer(serverName);
+        Connection connection = peer == null ? null : peer.getConnection();
+        return connection != null && connection.hasFeature(MailboxMessage.FEATURE) ? connection : null;
+    }
+
+    /** Dials the server, or probes it if it is unreachable. The caller repeats this every second. */
+    void requestContact(String serverName, DialPriority priority) {
+        Peer peer = findPeer(serverName);
+        if (peer != null && peer.isUnreachable()) {
+            peers.getPlanner().requestProbe(peer, Collections.max(List.of(priority, DialPriority.LAZY)));
+        } else if (peer != null && !unsupportedNames.contains(serverName)) {
+            peers.getPlanner().requestConnection(peer, priority);
+        }
+    }
+}

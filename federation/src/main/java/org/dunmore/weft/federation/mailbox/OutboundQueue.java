@@ -1,0 +1,195 @@
+package org.dunmore.weft.federation.mailbox;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.serverlog.ChunkTable;
+import org.dunmore.weft.core.serverlog.ReplicatedStore;
+import org.dunmore.weft.core.serverlog.SerialNumbers;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's payloads for one destination. The payloads are in the server log. Their positions are only on this disk, and
+ * are all replaced whenever the queue changes other than at its ends, so a receipt covers exactly the positions up to its own.
+ */
+final class OutboundQueue extends BatchQueue {
+    private static final int POSITION_STEP_BOUND = 1 << 20;
+    private static final long RESERVED_POSITION_COUNT = 1L << 56;
+
+    // A hostile destination could otherwise have the queue sent again and again.
+    private static final double REBUILDS_PER_SECOND = 1.0 / 600;
+    private static final int REBUILD_BURST_COUNT = 16;
+
+    private final ReplicatedStore store;
+    private final ChunkTable payloads;
+    private final RetainedPayloads retained;
+    private final byte[] epochKey;
+    private final Map<String, Usage> usagesBySender = new HashMap<>();
+    private final TokenBucket rebuildBudget = new TokenBucket(REBUILDS_PER_SECOND, REBUILD_BURST_COUNT);
+    private long lastPosition;
+    private long durablePosition;
+    private boolean needsRebuild;
+
+    /** The pending payloads of one sender. */
+    record Usage(int byteCount, long lastPayloadId) {}
+
+    OutboundQueue(MailboxContext context, String destination, ChunkTable payloads, RetainedPayloads retained) {
+        super(context, new QueueId(context.getServerName(), destination), Table.MAILBOX_POSITIONS);
+        this.payloads = payloads;
+        this.retained = retained;
+        store = context.getStore();
+        epochKey = Table.MAILBOX_EPOCHS.startKey().writeString(destination).toByteArray();
+        lastPosition = findPreviousPosition(Long.MAX_VALUE);
+        durablePosition = lastPosition;
+        List<PayloadKey> keys = listPayloadKeys();
+        keys.forEach(key -> addByteCount(key, key.byteCount()));
+        needsRebuild = !keys.equals(
+                listKeys(lastPosition).stream().map(this::readPayloadKey).toList());
+    }
+
+    Usage getUsage(String senderId) {
+        return usagesBySender.getOrDefault(senderId, new Usage(0, 0));
+    }
+
+    void addPayload(String senderId, byte[] payload) {
+        if (store.get(epochKey) == null) {
+            store.put(epochKey, computeEpoch());
+        }
+        PayloadKey key = new PayloadKey(
+                queueId.destination(), createSerialNumber(), MailboxContext.countBytes(payload), senderId);
+        putPayload(key, payload);
+        appendPosition(key);
+        releaseAfterSync();
+    }
+
+    void handleReturnedPayload(PayloadKey key) {
+        addByteCount(key, key.byteCount());
+        needsRebuild = true;
+        wakeQueue();
+    }
+
+    /** Returns whether {@code position} acknowledges any batch. */
+    boolean applyReceipt(long position) {
+        if (store.get(createKey(position)) == null) {
+            // The receipt is for a run that this disk has lost, and makes other servers refuse lower positions.
+            if (!isEmpty()
+                    && position > findNextPosition(0)
+                    && position < Batch.MAX_POSITION - RESERVED_POSITION_COUNT) {
+                lastPosition = Math.max(lastPosition, position);
+                needsRebuild = needsRebuild
+                        || rebuildBudget.tryAcquire(context.getScheduler().getNow());
+                wakeQueue();
+            }
+            return false;
+        }
+        for (byte[] positionKey : listKeys(position)) {
+            PayloadKey key = readPayloadKey(positionKey);
+            byte[] payload = payloads.findRow(key.encodeKey());
+            if (payload != null) {
+                retained.addPayload(key, payload);
+                store.runDeferrableWrites(() -> payloads.deleteRow(key.encodeKey()));
+                addByteCount(key, -key.byteCount());
+            }
+            store.delete(positionKey);
+        }
+        return true;
+    }
+
+    @Override
+    boolean prepareQueue() {
+        byte[] epoch = computeEpoch();
+        boolean isEpochCurrent = Arrays.equals(epoch, store.get(epochKey));
+        if (!context.serverLog().areRoomsReady()
+                || (!context.isStorageAvailable() && (needsRebuild || !isEpochCurrent))) {
+            return false;
+        }
+        if (!isEpochCurrent) {
+            if (!rebuildBudget.tryAcquire(context.getScheduler().getNow())) {
+                return false;
+            }
+            store.put(epochKey, epoch);
+            retained.movePayloads(queueId.destination(), this::putPayload);
+        }
+        if (needsRebuild || !isEpochCurrent) {
+            needsRebuild = false;
+            listKeys(lastPosition).forEach(store::delete);
+            listPayloadKeys().forEach(this::appendPosition);
+            releaseAfterSync();
+        }
+        return true;
+    }
+
+    @Override
+    byte @Nullable [] readBatch(long position) {
+        ServerCertificate recipient = context.signatures().findCertificate(queueId.destination());
+        if (recipient == null || needsRebuild || position > durablePosition) {
+            return null;
+        }
+        PayloadKey key = readPayloadKey(createKey(position));
+        return new Batch(queueId, position, findPreviousPosition(position), key.payloadId())
+                .sealPayload(context, recipient.key(), requireNonNull(payloads.findRow(key.encodeKey())));
+    }
+
+    /** The result changes when the destination has lost data, or the copies on other servers are for a replaced key. */
+    private byte[] computeEpoch() {
+        ServerCertificate recipient = context.signatures().findCertificate(queueId.destination());
+        return new ByteWriter()
+                .writeVarint(context.records().getVersion(DeviceRecord.computeId(queueId.destination())))
+                .writeVarint(recipient == null ? 0 : recipient.generation())
+                .writeVarint(context.node().identity().certificate().generation())
+                .toByteArray();
+    }
+
+    private void putPayload(PayloadKey key, byte[] payload) {
+        if (payloads.findRow(key.encodeKey()) == null) {
+            store.runDeferrableWrites(() -> payloads.putRow(key.encodeKey(), payload));
+            addByteCount(key, key.byteCount());
+        }
+    }
+
+    private void appendPosition(PayloadKey key) {
+        long serialNumber = createSerialNumber();
+        lastPosition = serialNumber > lastPosition
+                ? serialNumber
+                : lastPosition + 1 + context.getScheduler().drawRandom(POSITION_STEP_BOUND);
+        store.put(createKey(lastPosition), key.encodeKey());
+    }
+
+    private void releaseAfterSync() {
+        long position = lastPosition;
+        context.getScheduler().runAfterSync(() -> {
+            durablePosition = position;
+            wakeQueue();
+        });
+    }
+
+    private void addByteCount(PayloadKey key, int difference) {
+        Usage usage = getUsage(key.senderId());
+        int byteCount = usage.byteCount + difference;
+        usagesBySender.compute(
+                key.senderId(),
+                (_, _) -> byteCount == 0 ? null : new Usage(byteCount, Math.max(usage.lastPayloadId, key.payloadId())));
+    }
+
+    private List<PayloadKey> listPayloadKeys() {
+        return payloads.streamKeys(PayloadKey.createPrefix(queueId.destination()))
+                .map(key -> PayloadKey.decodeKey(key, 0))
+                .toList();
+    }
+
+    private PayloadKey readPayloadKey(byte[] positionKey) {
+        return PayloadKey.decodeKey(requireNonNull(store.get(positionKey)), 0);
+    }
+
+    private long createSerialNumber() {
+        return SerialNumbers.createNumber(store, context.getScheduler().getWallMillis());
+    }
+}

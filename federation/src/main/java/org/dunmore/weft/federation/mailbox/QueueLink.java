@@ -1,0 +1,107 @@
+package org.dunmore.weft.federation.mailbox;
+
+import java.util.ArrayDeque;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.wire.MailboxMessage;
+import org.dunmore.weft.federation.wire.MailboxMessage.BatchResult;
+import org.dunmore.weft.federation.wire.Message;
+
+/** Sends the batches of one queue over one connection, in order and within a window. */
+final class QueueLink {
+    /** The least window within a site. Between sites, all pairs of servers share it. */
+    private static final int MIN_WINDOW_BYTES = 64 << 10;
+
+    private static final int MAX_WINDOW_BYTES = 256 << 10;
+    private static final long MIN_RETRY_MILLIS = 250;
+    private static final long MAX_RETRY_MILLIS = 30_000;
+    private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
+    private static final long MAX_OFFER_INTERVAL_MILLIS = 3_600_000;
+
+    private final BatchQueue queue;
+    private final Connection connection;
+    private final boolean isDirect;
+    private final Backoff backoff = new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+
+    /** Times the offers that ask for a receipt which may have been lost. */
+    private final Backoff offerBackoff = new Backoff(MIN_OFFER_INTERVAL_MILLIS, MAX_OFFER_INTERVAL_MILLIS);
+
+    /** The size of each message that awaits its status. */
+    private final ArrayDeque<Integer> unansweredSizes = new ArrayDeque<>();
+
+    private int unansweredBytes;
+    private long sentPosition;
+
+    /** Whether the peer must first say what it holds. The destination is not asked, so that batches precede the events. */
+    private boolean needsOffer;
+
+    /** Whether a batch was refused, so that the link starts again once all statuses have arrived. */
+    private boolean isRewinding;
+
+    QueueLink(BatchQueue queue, Connection connection) {
+        this.queue = queue;
+        this.connection = connection;
+        isDirect = connection.getPeer().getName().equals(queue.queueId.destination());
+        needsOffer = !isDirect;
+    }
+
+    void sendBatches() {
+        long now = queue.context.getScheduler().getNow();
+        if (isRewinding || backoff.getEndMillis() > now) {
+            return;
+        }
+        if (unansweredSizes.isEmpty()
+                && (needsOffer || (offerBackoff.getEndMillis() <= now && queue.findNextPosition(sentPosition) == 0))) {
+            offerBackoff.recordFailure(now);
+            sendMessage(new MailboxMessage.QueueOffer(queue.queueId), 0);
+        }
+        while (!needsOffer && unansweredBytes <= getWindowBytes()) {
+            long position = queue.findNextPosition(sentPosition);
+            byte[] batch = position == 0 ? null : queue.readBatch(position);
+            if (batch == null) {
+                return;
+            }
+            sentPosition = position;
+            offerBackoff.reset();
+            offerBackoff.recordFailure(now);
+            sendMessage(new MailboxMessage.SignedBatch(batch), batch.length);
+        }
+    }
+
+    void handleStatus(MailboxMessage.QueueStatus status) {
+        if (unansweredSizes.isEmpty()) {
+            return;
+        }
+        unansweredBytes -= unansweredSizes.remove();
+        needsOffer = false;
+        sentPosition = Math.clamp(status.heldPosition(), sentPosition, Batch.MAX_POSITION);
+        // Only the origin can sign an unusable batch anew. Any other server goes on, because later batches may be
+        // usable.
+        if (!isRewinding
+                && (status.result() == BatchResult.RETRY
+                        || (status.result() == BatchResult.UNUSABLE && queue.isOwn()))) {
+            isRewinding = true;
+            backoff.recordFailure(queue.context.getScheduler().getNow());
+        }
+        if (isRewinding && unansweredSizes.isEmpty()) {
+            isRewinding = false;
+            needsOffer = true;
+            sentPosition = 0;
+        }
+    }
+
+    private int getWindowBytes() {
+        Peer peer = connection.getPeer();
+        int siteSize = peer.isShared() ? queue.context.peerManager().getSites().getOwnSiteSize() : 1;
+        return peer.isPathSaturated()
+                ? 0
+                : Math.clamp(connection.getWriteRate(), MIN_WINDOW_BYTES / (siteSize * siteSize), MAX_WINDOW_BYTES);
+    }
+
+    private void sendMessage(MailboxMessage message, int byteCount) {
+        unansweredSizes.add(byteCount);
+        unansweredBytes += byteCount;
+        connection.sendMessage(new Message.Mailbox(message));
+    }
+}

@@ -1,0 +1,115 @@
+package org.dunmore.weft.federation.mailbox;
+
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.runtime.Alarm;
+
+/** Signs the records of this server, and sends each to the servers that share an encrypted room with its subject. */
+final class RecordPublisher {
+    private static final long POLL_MILLIS = 1000;
+    private static final int USERS_PER_SLICE = 16;
+
+    private final MailboxContext context;
+    private final RecoveryGate recovery;
+    private final OutboundQueues queues;
+    private final Alarm alarm;
+    private final SequencedSet<String> changedUsers = new LinkedHashSet<>();
+
+    /** The users who have a record but no keys, while the server log can still return those. */
+    private final Set<String> deferredUsers = new LinkedHashSet<>();
+
+    private boolean hasPublishedLoss;
+
+    RecordPublisher(MailboxContext context, RecoveryGate recovery, OutboundQueues queues) {
+        this.context = context;
+        this.recovery = recovery;
+        this.queues = queues;
+        alarm = new Alarm(context.getScheduler(), this::publishChanges);
+    }
+
+    /** A crash or a new key may have left any record outdated. */
+    void startPublishing() {
+        changedUsers.addAll(context.getHandler().listLocalUsers());
+        alarm.wakeNow();
+    }
+
+    void invalidateRecord(String userId) {
+        changedUsers.add(userId);
+        alarm.wakeNow();
+    }
+
+    /** Checks a stored record of this server, which may come from a run that this disk has lost. */
+    void handleOwnRecord(DeviceRecord record) {
+        if (record.isOfUser()) {
+            invalidateRecord(record.subject());
+        } else {
+            hasPublishedLoss = false;
+        }
+    }
+
+    private void publishChanges() {
+        alarm.wakeAfter(POLL_MILLIS);
+        if (!context.isStorageAvailable() || !context.serverLog().areRowsReady()) {
+            return;
+        }
+        if (!deferredUsers.isEmpty() && !context.serverLog().mayLackRows()) {
+            changedUsers.addAll(deferredUsers);
+            deferredUsers.clear();
+        }
+        for (int count = 0; count < USERS_PER_SLICE && !changedUsers.isEmpty(); count++) {
+            updateRecord(changedUsers.removeFirst());
+        }
+        String serverName = context.getServerName();
+        if (!changedUsers.isEmpty()) {
+            alarm.wakeAfter(1);
+        } else if (!hasPublishedLoss
+                && recovery.isLossSuspected()
+                && context.records().hasOrigin(serverName)
+                && recovery.isReady(null)) {
+            publishRecord(serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));
+            hasPublishedLoss = true;
+        }
+    }
+
+    private void updateRecord(String userId) {
+        byte[] body = context.getHandler().createRecordBody(userId);
+        DeviceRecord stored = context.records().findRecord(userId);
+        boolean isCurrent = stored == null
+                ? body.length == 0
+                : stored.hasGeneration(context.node().identity().certificate())
+                        && Arrays.equals(stored.readBody(), body);
+        if (isCurrent
+                || !context.peerManager()
+                        .getDirectory()
+                        .isCurrent(context.node().identity().certificate())) {
+            return;
+        }
+        if (body.length == 0 && context.serverLog().mayLackRows()) {
+            deferredUsers.add(userId);
+        } else {
+            publishRecord(userId, body, context.getHandler().listRoomServers(userId));
+        }
+    }
+
+    private void publishRecord(String subject, byte[] body, Set<String> recipients) {
+        DeviceRecord record = DeviceRecord.signRecord(
+                context.node(),
+                context.signatures(),
+                subject,
+                context.records().getVersion(DeviceRecord.computeId(subject)),
+                body);
+        context.records().putRecord(record);
+        for (String recipient : recipients) {
+            Availability availability = context.peers().getAvailability(recipient);
+            if (!recipient.equals(context.getServerName())
+                    && (availability == Availability.REACHABLE || availability == Availability.UNREACHABLE)
+                    && queues.hasQuota(subject, recipient)) {
+                queues.addPayload(subject, recipient, Payloads.wrapRecord(record));
+            }
+        }
+    }
+}

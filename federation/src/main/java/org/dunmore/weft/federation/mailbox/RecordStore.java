@@ -1,0 +1,158 @@
+package org.dunmore.weft.federation.mailbox;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongSortedMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.MailboxMessage.RecordVersion;
+import org.jspecify.annotations.Nullable;
+
+/** The newest known {@link DeviceRecord} of each subject in the federation, and the digests of ranges of their IDs. */
+final class RecordStore {
+    private static final int MAX_BYTES_PER_ORIGIN = 16 << 20;
+
+    /** A shorter record counts as this long, which limits the heap of the index. */
+    private static final int MIN_RECORD_BYTES = 1024;
+
+    private static final int INDEX_ROW = 0;
+    private static final int RECORD_ROW = 1;
+    private static final int BUCKET_DEPTH = 2;
+    private static final int BUCKET_SHIFT = IdRange.ID_BITS - BUCKET_DEPTH * IdRange.DIGIT_BITS;
+
+    private final KeyValueStore store;
+    private final Signatures signatures;
+    private final Long2LongSortedMap versionsById = new Long2LongAVLTreeMap();
+    private final long[] bucketDigests = new long[1 << (BUCKET_DEPTH * IdRange.DIGIT_BITS)];
+    private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
+    private Consumer<DeviceRecord> listener = _ -> {};
+
+    RecordStore(KeyValueStore store, Signatures signatures) {
+        this.store = store;
+        this.signatures = signatures;
+        store.scanPrefix(Table.DEVICE_RECORDS.createKey(INDEX_ROW), (key, value) -> {
+            ByteReader reader = new ByteReader(value);
+            updateIndex(
+                    ByteReader.getLong(key, key.length - Long.BYTES),
+                    reader.readVarlong(),
+                    reader.readTrustedString(),
+                    reader.readVarint());
+            return true;
+        });
+    }
+
+    /** Registers a callback for each stored record. */
+    void addListener(Consumer<DeviceRecord> added) {
+        listener = listener.andThen(added);
+    }
+
+    boolean isEmpty() {
+        return versionsById.isEmpty();
+    }
+
+    boolean hasOrigin(String serverName) {
+        return byteCountsByOrigin.containsKey(serverName);
+    }
+
+    /** Returns 0 if there is no such record. */
+    long getVersion(long recordId) {
+        return versionsById.get(recordId);
+    }
+
+    @Nullable
+    DeviceRecord findRecord(long recordId) {
+        byte[] bytes = store.get(createKey(RECORD_ROW, recordId));
+        return bytes == null ? null : DeviceRecord.parseRecord(bytes);
+    }
+
+    @Nullable
+    DeviceRecord findRecord(String subject) {
+        DeviceRecord record = findRecord(DeviceRecord.computeId(subject));
+        return record != null && record.subject().equals(subject) ? record : null;
+    }
+
+    /** Stores a record if it is newer, signed by its origin's current key, and within that server's quota. */
+    void importRecord(byte[] signedBytes) {
+        DeviceRecord record = DeviceRecord.parseRecord(signedBytes);
+        DeviceRecord stored = findRecord(DeviceRecord.computeId(record.subject()));
+        String origin = record.getOrigin();
+        if ((stored == null || (stored.subject().equals(record.subject()) && stored.version() < record.version()))
+                && byteCountsByOrigin.getOrDefault(origin, 0) + countBytes(record) - countBytes(stored)
+                        <= MAX_BYTES_PER_ORIGIN
+                && record.hasGeneration(signatures.findCertificate(origin))
+                && signatures.isSignedBy(origin, Signatures.Domain.RECORD, signedBytes)) {
+            putRecord(record);
+        }
+    }
+
+    void putRecord(DeviceRecord record) {
+        long recordId = DeviceRecord.computeId(record.subject());
+        updateIndex(
+                recordId, record.version(), record.getOrigin(), countBytes(record) - countBytes(findRecord(recordId)));
+        store.put(createKey(RECORD_ROW, recordId), record.signedBytes());
+        store.put(
+                createKey(INDEX_ROW, recordId),
+                new ByteWriter()
+                        .writeVarint(record.version())
+                        .writeString(record.getOrigin())
+                        .writeVarint(countBytes(record))
+                        .toByteArray());
+        listener.accept(record);
+    }
+
+    /** Returns 0 for a range without records. */
+    long computeDigest(IdRange range) {
+        LongStream digests = range.depth() <= BUCKET_DEPTH
+                ? Arrays.stream(bucketDigests, (int) (range.getStartId() >>> BUCKET_SHIFT), (int)
+                        (range.getEndId() >>> BUCKET_SHIFT))
+                : listVersions(range.getStartId(), range.getEndId(), Integer.MAX_VALUE).stream()
+                        .mapToLong(entry -> hashVersion(entry.recordId(), entry.version()));
+        return digests.reduce(0, (left, right) -> left ^ right);
+    }
+
+    /** Returns the first {@code maxCount} records from {@code startId} up to but excluding {@code endId}. */
+    List<RecordVersion> listVersions(long startId, long endId, int maxCount) {
+        List<RecordVersion> versions = new ArrayList<>();
+        Iterator<Long2LongMap.Entry> entries =
+                versionsById.subMap(startId, endId).long2LongEntrySet().iterator();
+        while (versions.size() < maxCount && entries.hasNext()) {
+            Long2LongMap.Entry entry = entries.next();
+            versions.add(new RecordVersion(entry.getLongKey(), entry.getLongValue()));
+        }
+        return versions;
+    }
+
+    private void updateIndex(long recordId, long version, String origin, int addedBytes) {
+        long oldVersion = versionsById.put(recordId, version);
+        bucketDigests[(int) (recordId >>> BUCKET_SHIFT)] ^=
+                hashVersion(recordId, oldVersion) ^ hashVersion(recordId, version);
+        byteCountsByOrigin.merge(origin, addedBytes, Integer::sum);
+    }
+
+    private static long hashVersion(long recordId, long version) {
+        return version == 0 ? 0 : HashCommon.murmurHash3(recordId + HashCommon.murmurHash3(version));
+    }
+
+    private static int countBytes(@Nullable DeviceRecord record) {
+        return record == null ? 0 : Math.max(MIN_RECORD_BYTES, record.signedBytes().length);
+    }
+
+    private static byte[] createKey(int rowType, long recordId) {
+        return Table.DEVICE_RECORDS
+                .startKey()
+                .writeInt(rowType)
+                .writeLong(recordId)
+                .toByteArray();
+    }
+}

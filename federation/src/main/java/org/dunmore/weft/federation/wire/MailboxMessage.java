@@ -1,0 +1,74 @@
+package org.dunmore.weft.federation.wire;
+
+import java.util.List;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.Identifiers;
+
+/** A message about device records or to-device batches. docs/mailbox.md defines them. */
+public sealed interface MailboxMessage {
+    String FEATURE = "mailbox";
+
+    /** The limit on the elements of any list. */
+    int MAX_ELEMENT_COUNT = 64;
+
+    /** The limit on a signed record, batch or receipt. */
+    int MAX_SIGNED_BYTES = 384 << 10;
+
+    /** The two ends of a queue of batches. */
+    record QueueId(String origin, String destination) {
+        public static QueueId read(ByteReader reader) {
+            return new QueueId(
+                    reader.readString(Identifiers.MAX_BYTES, "origin length"),
+                    reader.readString(Identifiers.MAX_BYTES, "destination length"));
+        }
+
+        public ByteWriter write(ByteWriter writer) {
+            return writer.writeString(origin).writeString(destination);
+        }
+    }
+
+    record RecordVersion(long recordId, long version) {}
+
+    /** A request about records, which has one {@link Reply} with the same ID. */
+    sealed interface Request extends MailboxMessage {}
+
+    /** The answer to a {@link Request}. */
+    sealed interface Reply extends MailboxMessage {
+        int requestId();
+    }
+
+    /** The digest of all the sender's records. */
+    record RecordDigest(long digest) implements MailboxMessage {}
+
+    /** Asks about the records whose ID starts with the {@code depth} hexadecimal digits of {@code prefix}. */
+    record RangeRequest(int requestId, int depth, long prefix) implements Request {}
+
+    /** Has either the digests of the range's 16 parts, or all of its records' versions. */
+    record RangeSummary(int requestId, List<Long> digests, List<RecordVersion> versions) implements Reply {}
+
+    /** Asks for the records that are newer than {@code heldVersions}. */
+    record RecordRequest(int requestId, List<RecordVersion> heldVersions) implements Request {}
+
+    /** The newer records among the first {@code answeredCount} of a request. */
+    record RecordList(int requestId, int answeredCount, List<byte[]> records) implements Reply {}
+
+    /** Asks for a {@link QueueStatus}. */
+    record QueueOffer(QueueId queueId) implements MailboxMessage {}
+
+    record SignedBatch(byte[] bytes) implements MailboxMessage {}
+
+    /** Answers each offer and batch. The sender needs no batch up to {@code heldPosition}. */
+    record QueueStatus(QueueId queueId, BatchResult result, long heldPosition) implements MailboxMessage {}
+
+    record SignedReceipt(byte[] bytes) implements MailboxMessage {}
+
+    /** The ordinals are sent. */
+    enum BatchResult {
+        STORED,
+        /** The receiver lacks the batch's predecessor, or cannot verify or decrypt it. */
+        UNUSABLE,
+        /** The receiver has no space, or is recovering its accounts. */
+        RETRY
+    }
+}

@@ -1,0 +1,244 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.mailbox.Mailbox;
+import org.dunmore.weft.federation.mailbox.MailboxGateway;
+import org.dunmore.weft.federation.wire.MailboxMessage;
+import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Test;
+
+class MailboxTest {
+    private final Simulation simulation = new Simulation(1, 4);
+    private MailboxFixture mail;
+    private Fixture fixture;
+
+    @Test
+    void sendsNothingWithoutKeysOrChanges() {
+        List<Message> sentMessages = new ArrayList<>();
+        simulation
+                .getServers()
+                .forEach(server -> Fixture.rewriteMessages(server, message -> {
+                    if (message instanceof Message.Mailbox) {
+                        sentMessages.add(message);
+                    }
+                    return message;
+                }));
+        startServers();
+        fixture.restartServer(1, SimulatedServer::wipeDisk);
+        simulation.runFor(120_000);
+        assertThat(sentMessages).isEmpty();
+
+        mail.publishKeys(0, "keys");
+        mail.sendMessages(0, 1, 1);
+        simulation.runFor(30_000);
+        assertThat(sentMessages).isNotEmpty();
+        sentMessages.clear();
+        simulation.runFor(600_000);
+        assertThat(sentMessages)
+                .hasSizeLessThan(20)
+                .allMatch(message -> message instanceof Message.Mailbox(MailboxMessage.RecordDigest _));
+    }
+
+    @Test
+    void messagesOutlastASplitAndRestarts() {
+        startServers();
+        fixture.splitNetwork(0);
+        mail.sendMessages(0, 1, 300);
+        mail.publishKeys(0, "keys");
+        simulation.runFor(20_000);
+        List.of(0, 1).forEach(index -> fixture.restartServer(index, _ -> {}));
+        simulation.getNetwork().healNetwork();
+        mail.awaitDelivery(0, 1);
+        awaitEmptyQueues();
+        simulation.runFor(10_000);
+        assertThat(mail.hasCurrentKeys(1, 0)).isTrue();
+    }
+
+    @Test
+    void messagesFollowAChainOfMembersWithTheirOriginOffline() {
+        startServers();
+        simulation.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2, 3));
+        simulation.getNetwork().cutGroups(simulation.selectServers(1), simulation.selectServers(3));
+        simulation.getServer(3).kill();
+        mail.sendMessages(0, 3, 30);
+        simulation.runFor(30_000);
+        simulation.selectServers(0, 1).forEach(SimulatedServer::kill);
+        simulation.getServer(3).start();
+        simulation.runFor(20_000);
+        assertThat(mail.listReceived(0, 3)).hasSize(30).isSorted();
+
+        simulation.startServers();
+        awaitEmptyQueues();
+    }
+
+    @Test
+    void serversBehindNatUseARelay() {
+        simulation.selectServers(2, 3).forEach(server -> server.setBehindNat(true));
+        simulation
+                .selectServers(0, 1)
+                .forEach(server -> new FrameFilter(server).discardMessages(Message.Mailbox.class::isInstance));
+        startServers();
+        mail.sendMessages(2, 3, 30);
+        mail.awaitDelivery(2, 3);
+    }
+
+    @Test
+    void bundlesCarryRecordsBatchesAndReceiptsOfOtherServers() {
+        startServers();
+        fixture.splitNetwork(0, 1);
+        mail.publishKeys(0, "keys");
+        mail.sendMessages(0, 3, 30);
+        simulation.runFor(30_000);
+        List<byte[]> bundle = BundleTransport.exportBundle(fixture, 1, 2, false);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(BundleTransport.importBundle(fixture, 2, bundle).failure())
+                    .isNull();
+            simulation.runFor(10_000);
+            mail.awaitDelivery(0, 3);
+        }
+        assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
+        BundleTransport.exchangeBundles(fixture, 2, 1);
+        awaitEmptyQueues();
+    }
+
+    @Test
+    void restoredDestinationGetsAcknowledgedMessagesAgain() {
+        startServers();
+        mail.publishKeys(1, "keys");
+        mail.sendMessages(0, 1, 3);
+        awaitEmptyQueues();
+        SimulatedServer.Snapshot backup = simulation.getServer(1).takeSnapshot();
+        mail.sendMessages(0, 1, 3);
+        awaitEmptyQueues();
+        fixture.restartServer(1, server -> server.restoreBackup(backup));
+        mail.awaitDelivery(0, 1);
+    }
+
+    @Test
+    void wipedOriginGetsItsQueueFromTheServerLog() {
+        simulation
+                .selectServers(1, 2)
+                .forEach(server -> new FrameFilter(server).discardMessages(Message.Mailbox.class::isInstance));
+        startServers();
+        fixture.splitNetwork(3);
+        mail.sendMessages(0, 3, 200);
+        simulation.runFor(30_000);
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(60_000);
+        assertThat(mail.listReceived(0, 3)).hasSize(200).isSorted();
+    }
+
+    @Test
+    void restoredOriginWithAnEarlierClockOvertakesItsLostRun() {
+        startServers();
+        simulation.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(3));
+        SimulatedServer.Snapshot backup = simulation.getServer(0).takeSnapshot();
+        mail.publishKeys(0, "lost");
+        mail.sendMessages(0, 3, 2);
+        awaitEmptyQueues();
+        simulation.getServer(0).setClockSkewMillis(-3_600_000);
+        fixture.restartServer(0, server -> server.restoreBackup(backup));
+        mail.publishKeys(0, "current");
+        mail.sendMessages(0, 3, 2);
+        simulation.runFor(60_000);
+        assertThat(mail.listReceived(0, 3)).containsExactly(1, 2, 3, 4);
+        assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
+    }
+
+    @Test
+    void forwardingServerCannotAlterOrAcknowledgeBatches() {
+        Fixture.rewriteMessages(simulation.getServer(1), message -> {
+            if (message instanceof Message.Mailbox(MailboxMessage.SignedBatch(byte[] bytes))) {
+                bytes[bytes.length / 2] ^= 1;
+            }
+            return message;
+        });
+        startServers();
+        simulation.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2, 3));
+        mail.sendMessages(0, 3, 5);
+        simulation.runFor(30_000);
+        assertThat(mail.getStore(1).listKeys(Table.MAILBOX_FORWARDED.createKey()))
+                .hasSize(5);
+        assertThat(mail.listReceived(0, 3)).isEmpty();
+        simulation.getNetwork().healNetwork();
+        mail.awaitDelivery(0, 3);
+    }
+
+    @Test
+    void earlierReleaseIsRecognized() {
+        Fixture.rewriteMessages(
+                simulation.getServer(3),
+                message -> message instanceof Message.Hello hello
+                        ? new Message.Hello(
+                                hello.features().stream()
+                                        .filter(name -> !name.equals(MailboxMessage.FEATURE))
+                                        .toList(),
+                                hello.siteName(),
+                                hello.run())
+                        : message);
+        startServers();
+        mail.publishKeys(0, "keys");
+        assertThat(fetchRecord(0, 3)).isEqualTo(MailboxGateway.Availability.UNSUPPORTED);
+        simulation.runFor(30_000);
+        assertThat(mail.hasCurrentKeys(3, 0)).isFalse();
+    }
+
+    @Test
+    void meteredServerGetsOnlyTheRecordsThatItFetches() {
+        simulation.getServer(3).setMetered(true);
+        startServers();
+        mail.publishKeys(0, "keys");
+        mail.publishKeys(3, "keys");
+        simulation.runFor(30_000);
+        assertThat(mail.hasCurrentKeys(3, 0)).isFalse();
+        assertThat(fetchRecord(3, 0)).isEqualTo(MailboxGateway.Availability.REACHABLE);
+        assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
+    }
+
+    @Test
+    void quotaOfOneSenderAndDestinationAffectsNoOther() {
+        startServers();
+        fixture.splitNetwork(0);
+        Mailbox mailbox = mail.getMailbox(0);
+        simulation
+                .getServer(0)
+                .getProcess()
+                .runTask(() -> IntStream.range(0, 256)
+                        .forEach(_ -> mailbox.sendPayload("@a:b", mail.getName(1), mail.createRandomBytes(64 << 10))));
+        assertThat(List.of(
+                        mailbox.hasQuota("@a:b", mail.getName(1)),
+                        mailbox.hasQuota("@a:b", mail.getName(2)),
+                        mailbox.hasQuota("@c:b", mail.getName(1))))
+                .containsExactly(false, true, true);
+    }
+
+    private MailboxGateway.Availability fetchRecord(int index, int ownerIndex) {
+        List<CompletableFuture<MailboxGateway.Availability>> results = new ArrayList<>();
+        String owner = mail.getName(ownerIndex);
+        simulation
+                .getServer(index)
+                .getProcess()
+                .runTask(() -> results.add(
+                        mail.getMailbox(index).fetchRecords(owner, List.of(MailboxFixture.getUserId(owner)))));
+        return simulation.awaitResult(results.getFirst());
+    }
+
+    private void startServers() {
+        mail = new MailboxFixture(simulation);
+        fixture = mail.fixture;
+    }
+
+    private void awaitEmptyQueues() {
+        simulation.runUntil(
+                () -> mail.countQueuedBatches() == 0,
+                Simulation.CONVERGENCE_MILLIS,
+                () -> mail.countQueuedBatches() + " batches are queued");
+    }
+}

@@ -1,0 +1,45 @@
+package org.dunmore.weft.server.client.keys;
+
+import java.util.Collection;
+import java.util.Set;
+import org.dunmore.weft.federation.mailbox.MailboxHandler;
+import org.dunmore.weft.server.client.common.JsonFields;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Connects the mailbox with this server's keys, inboxes and encrypted rooms. */
+record KeyMailboxHandler(
+        LocalKeys localKeys, DeviceListChanges changes, ToDeviceMessages messages, EncryptedRooms rooms)
+        implements MailboxHandler {
+    @Override
+    public Collection<String> listLocalUsers() {
+        return localKeys.listUserIds();
+    }
+
+    @Override
+    public byte[] createRecordBody(String userId) {
+        ObjectNode keys = localKeys.getUserKeys(userId).object();
+        return keys.isEmpty() ? new byte[0] : JsonFields.serializeValue(keys);
+    }
+
+    @Override
+    public void handleRecordChange(String userId) {
+        changes.handleKeyChange(userId);
+    }
+
+    @Override
+    public void deliverPayload(String origin, byte[] payload) {
+        messages.deliverPayload(origin, payload);
+    }
+
+    @Override
+    public Set<String> listRoomServers(String userId) {
+        return EncryptedRooms.collectServers(rooms.listRooms(userId).stream());
+    }
+
+    @Override
+    public Set<String> listSharedRoomServers(String origin, String destination) {
+        return EncryptedRooms.collectServers(rooms.streamRooms()
+                .filter(room ->
+                        room.getServers().contains(origin) && room.getServers().contains(destination)));
+    }
+}

@@ -1,0 +1,139 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class RemoteKeysTest {
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final ApiFixture remoteServer = new ApiFixture("b.test");
+    private final FakeMailbox mailbox = server.gateway.mailbox;
+    private final TestDevice amal = new TestDevice(server.registerUser("amal"));
+    private final TestDevice bo = new TestDevice(remoteServer.registerUser("bo"));
+
+    @BeforeEach
+    void connectServers() {
+        server.gateway.reachablePeers.put("b.test", remoteServer.gateway);
+        mailbox.peers.put("b.test", remoteServer.gateway.mailbox);
+        mailbox.availabilities.put("b.test", Availability.REACHABLE);
+        bo.uploadKeys("fallback_keys", "fallback").assertOk();
+    }
+
+    @Test
+    void splitUsesTheReplicatedFallbackKey() {
+        bo.uploadKeys("one_time_keys", "a", "b").assertOk();
+        JsonNode keys = amal.queryKeys(bo.user.id);
+        assertThat(keys.get("device_keys").get(bo.user.id).propertyNames()).containsExactly(bo.id);
+        assertThat(amal.claimKey(bo)).isEqualTo("a");
+
+        server.gateway.reachablePeers.clear();
+        assertThat(amal.claimKey(bo)).isEqualTo("fallback");
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        assertThat(amal.claimKey(bo)).isEqualTo("fallback");
+        assertThat(amal.queryKeys(bo.user.id)).isEqualTo(keys);
+        createDirectChat().assertOk();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNSUPPORTED,403,M_FORBIDDEN", "UNREACHABLE,502,M_UNKNOWN", "UNKNOWN,404,M_NOT_FOUND"})
+    void memberWhomKeysCannotReachIsRefused(Availability availability, int status, String errorCode) {
+        mailbox.availabilities.put("b.test", availability);
+        String encryptedRoomId = amal.user.createRoom("{" + TestDevice.ENCRYPTED_STATE + "}");
+        String plainRoomId = amal.user.createRoom("{'invite':['@bo:b.test']}");
+        for (Reply reply : List.of(
+                createDirectChat(),
+                amal.user.changeMembership(encryptedRoomId, "invite", bo.user.id),
+                amal.user.put(
+                        "/rooms/" + encryptedRoomId + "/state/m.room.member/" + bo.user.id, "{'membership':'invite'}"),
+                amal.user.put("/rooms/" + plainRoomId + "/state/m.room.encryption", TestDevice.ENCRYPTION))) {
+            reply.assertError(status, errorCode);
+            assertThat(reply.body().get("error").stringValue()).contains("b.test");
+        }
+    }
+
+    @Test
+    void fullQueueRefusesTheWholeRequest() {
+        String body = "{'messages':{'@amal:a.test':{'*':{'text':'x'}},'@bo:b.test':{'*':{'text':'y'}}}}";
+        mailbox.isFull = true;
+        amal.user.put("/sendToDevice/m.test/1", body).assertError(429, "M_LIMIT_EXCEEDED");
+        mailbox.isFull = false;
+        amal.user.put("/sendToDevice/m.test/1", body).assertOk();
+        mailbox.deliverPayloads();
+        assertThat(amal.readMessages()).containsExactly("x");
+        assertThat(bo.readMessages()).containsExactly("y");
+    }
+
+    @Test
+    void eventWaitsForItsKeyButNotForever() {
+        String roomId = createDirectChat().getString("room_id");
+        remoteServer.pullFrom(server, roomId);
+        bo.user.joinRoom(roomId).assertOk();
+        server.pullFrom(remoteServer, roomId);
+        bo.readSync();
+
+        CompletableFuture<Reply> poll = sendEventAheadOfKey(roomId, "first");
+        mailbox.deliverPayloads();
+        JsonNode response = poll.join().assertOk();
+        assertThat(response.path("to_device").findValuesAsString("text")).containsExactly("first");
+        if (response.at("/rooms/join").isEmpty()) {
+            response = bo.user
+                    .get("/sync?timeout=100000&since="
+                            + response.get("next_batch").stringValue())
+                    .assertOk();
+        }
+        assertThat(response.path("rooms").findValuesAsString("text")).containsExactly("first");
+        bo.readSync();
+
+        poll = sendEventAheadOfKey(roomId, "second");
+        ApiFixture.runOnLoop(() -> remoteServer.nowMillis += 5000);
+        assertThat(poll.join().assertOk().findValuesAsString("text")).containsExactly("second");
+    }
+
+    /** Returns the recipient's long poll. */
+    private CompletableFuture<Reply> sendEventAheadOfKey(String roomId, String text) {
+        amal.sendMessage(bo, text);
+        amal.user
+                .put("/rooms/" + roomId + "/send/m.room.encrypted/" + text, "{'text':'" + text + "'}")
+                .assertOk();
+        remoteServer.pullFrom(server, roomId);
+        assertThat(bo.readSync().findValues("text")).isEmpty();
+        return bo.user.startRequest("GET", "/sync?timeout=100000&since=" + bo.syncToken, "");
+    }
+
+    @Test
+    void serverCannotSendAsAnotherServersUser() {
+        byte[] payload = new ByteWriter()
+                .writeString(bo.user.id)
+                .writeString("m.test")
+                .writeString(amal.user.id)
+                .writeString("*")
+                .writeString("{}")
+                .toByteArray();
+        assertThatThrownBy(() -> mailbox.handler.deliverPayload("c.test", payload))
+                .isInstanceOf(MalformedDataException.class);
+    }
+
+    @Test
+    void malformedRecordIsAFailureOfItsServer() {
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        mailbox.recordBodies.put(bo.user.id, "{\"device_keys\":{\"D\":{\"device_id\":7}}}".getBytes(UTF_8));
+        assertThat(amal.queryKeys(bo.user.id).get("failures").propertyNames()).containsExactly("b.test");
+    }
+
+    private Reply createDirectChat() {
+        return amal.user.post(
+                "/createRoom", "{'is_direct':true,'invite':['@bo:b.test']," + TestDevice.ENCRYPTED_STATE + "}");
+    }
+}
