@@ -120,7 +120,7 @@ public final class MembershipEndpoints {
     private CompletableFuture<Void> joinForOperator(String userId, RoomId roomId, List<String> candidateServers) {
         return memberships
                 .prepareJoin(roomId, userId, candidateServers)
-                .thenAccept(room -> memberships.joinRoom(room, userId, null));
+                .thenAccept(room -> memberships.joinForOperator(room, userId));
     }
 
     private static RoomId parseRoomId(String target) {

@@ -91,13 +91,17 @@ public final class Memberships {
     }
 
     void joinRoom(Room room, String userId, @Nullable String reason) {
-        if (!accounts.canBeMember(userId)) {
-            throw MatrixException.createForbiddenError("user " + userId + " is deactivated");
-        }
         if (!RoomAccess.isJoined(room, userId)) {
             changeMembership(room, userId, userId, Membership.JOIN, reason);
         }
         confirmJoin(room.getId(), userId);
+    }
+
+    void joinForOperator(Room room, String userId) {
+        if (!accounts.canBeMember(userId)) {
+            throw MatrixException.createForbiddenError("user " + userId + " is deactivated");
+        }
+        joinRoom(room, userId, null);
     }
 
     /** Records that the user's own request to join has succeeded, which replaces any earlier request to leave. */
