@@ -18,8 +18,8 @@ The next start sweeps once more and removes the tombstone, which covers a crash 
 
 Two dependencies were not obvious. The number of the last sync change was the greatest among the stored rooms, so it is now stored at a deletion. And a copy can be the only evidence that an invite has ended, so that goes into its reports.
 
-The sweep scans all of `MEDIA_CITATIONS` and `DECLINE_EVENTS`. It leaves what only a joined user creates and what is keyed otherwise: transaction IDs, receipts, account data, the chunks of the server log with `ROOM_ARCHIVE`, and cached files.
-A caller that deletes a room with own events must also handle these, its pending deliveries, and the recovery, which would take the room for lost and fetch it again.
+The sweep scans all of `MEDIA_CITATIONS`, `DECLINE_EVENTS` and `TRANSACTIONS`, whose keys do not start with the room.
+[disk-space.md](disk-space.md) covers the deletion of a room with own events.
 
 ## When to delete
 

@@ -33,6 +33,7 @@ import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.bundle.Bundles;
 import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.erasure.Eraser;
+import org.dunmore.weft.federation.erasure.ForgottenRoomDeleter;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.gateway.JoinFetcher;
 import org.dunmore.weft.federation.gateway.JoinPrefetcher;
@@ -237,6 +238,18 @@ public final class Node implements Protocol, RoomGateway {
     public Eraser startEraser(Function<Room, RoomView> views, Duration quarantine) {
         eraser = new Eraser(context, this, outbox, pulls, views, quarantine, peers::isStorageAvailable);
         return eraser;
+    }
+
+    /** Starts to delete the rooms that {@code isUnusedByClients} accepts, once other servers need nothing of them. Call it after {@link #startEraser}. */
+    public void startDeletingRooms(Predicate<Room> isUnusedByClients) {
+        requireNonNull(eraser)
+                .startDeletingRooms(new ForgottenRoomDeleter.Usage(
+                                isUnusedByClients,
+                                consumer -> media == null ? () -> false : media.startUploadScan(consumer))
+                        .addCondition(room ->
+                                ownEvents.hasDeliveredLastEvents(requireNonNull(replicator.findReplica(room.getId()))))
+                        .addCondition(room -> !bundles.getUnjoinedRooms().isRetained(room.getId()))
+                        .addCondition(room -> !invites.listInvitedRoomIds().contains(room.getId())));
     }
 
     @Override

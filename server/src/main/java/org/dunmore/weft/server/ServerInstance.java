@@ -214,6 +214,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 mediaApi,
                 clientServer,
                 node.startEraser(clientApi::getView, federation.erasureQuarantine())));
+        node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();
         return new Components(

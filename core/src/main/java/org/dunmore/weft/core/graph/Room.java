@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -13,6 +14,7 @@ import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.state.RoomState;
@@ -42,6 +44,12 @@ public final class Room {
     private int structuredEndPosition;
     private boolean hasRecoveredOwnEvents;
     private boolean isDeleted;
+    private boolean replacesDeletedCopy;
+
+    /** The heads of the room's tombstone that the log lacked at {@link #headsCheckedLength}. Null without a tombstone. */
+    private @Nullable List<EventId> missingOwnHeadIds;
+
+    private int headsCheckedLength;
     private int currentFrontier = StateGraph.EMPTY_FRONTIER;
 
     Room(RoomRegistry registry, KeyValueStore store, RoomId id, int number) {
@@ -66,6 +74,7 @@ public final class Room {
             idIndex.addEvent(event.getId().getLeadingWord(), position);
         }
         updateCurrentFrontier();
+        reloadTombstone();
     }
 
     public RoomId getId() {
@@ -91,7 +100,34 @@ public final class Room {
 
     /** Returns whether the current member event of {@code userId} gives that user no access. */
     public boolean isMemberHidden(String userId) {
-        return getRestrictions().removesUser(userId) || hasEndedMembership(userId);
+        return getRestrictions().removesUser(userId)
+                || hasEndedMembership(userId)
+                || (awaitsOwnEvents() && Identifiers.isUserOfServer(userId, registry.getServerName()));
+    }
+
+    /** Returns whether this copy has had a {@link RoomTombstone} since the start, so that own events return without any loss. */
+    public boolean replacesDeletedCopy() {
+        return replacesDeletedCopy;
+    }
+
+    public boolean hasTombstone() {
+        return missingOwnHeadIds != null;
+    }
+
+    /** Returns whether the log lacks a head of its tombstone. Its local memberships are then outdated, and a new event would fork. */
+    public boolean awaitsOwnEvents() {
+        if (missingOwnHeadIds != null && headsCheckedLength != getLength()) {
+            headsCheckedLength = getLength();
+            missingOwnHeadIds.removeIf(headId -> findPosition(headId) >= 0);
+        }
+        return missingOwnHeadIds != null && !missingOwnHeadIds.isEmpty();
+    }
+
+    void reloadTombstone() {
+        RoomTombstone tombstone = RoomTombstone.readFrom(store, id);
+        replacesDeletedCopy |= tombstone != null;
+        missingOwnHeadIds = tombstone == null ? null : new ArrayList<>(tombstone.ownHeadIds());
+        headsCheckedLength = 0;
     }
 
     /** Returns whether {@link RoomRegistry#deleteRoom} has removed this copy. A job that holds it must then stop. */

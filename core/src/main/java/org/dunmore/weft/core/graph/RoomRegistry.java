@@ -155,6 +155,18 @@ public final class RoomRegistry {
         deletionListeners.forEach(listener -> listener.accept(room));
     }
 
+    /** Applies a change of the stored {@link RoomTombstone} of {@code roomId} to this server's copy, if it has one. */
+    public void reloadTombstone(RoomId roomId) {
+        Room room = roomsById.get(roomId);
+        if (room != null) {
+            boolean awaitedOwnEvents = room.awaitsOwnEvents();
+            room.reloadTombstone();
+            if (room.getLength() > 0 && awaitedOwnEvents != room.awaitsOwnEvents()) {
+                restrictionListeners.forEach(listener -> listener.accept(room));
+            }
+        }
+    }
+
     public DeletedRooms getDeletedRooms() {
         return deletedRooms;
     }
@@ -177,7 +189,9 @@ public final class RoomRegistry {
     /** Like {@link #addTypeListener}, but only for imported events with a local sender, which a data loss had removed. */
     public void addReturnedEventListener(String type, BiConsumer<Room, StoredEvent> listener) {
         addTypeListener(type, (room, event) -> {
-            if (!appendingOwnEvent && Identifiers.isUserOfServer(event.getSender(), getServerName())) {
+            if (!appendingOwnEvent
+                    && !room.replacesDeletedCopy()
+                    && Identifiers.isUserOfServer(event.getSender(), getServerName())) {
                 listener.accept(room, event);
             }
         });
@@ -206,7 +220,7 @@ public final class RoomRegistry {
         return endedPositionFinder.applyAsInt(room, userId);
     }
 
-    /** Registers a callback for after {@link #setRestrictions}. */
+    /** Registers a callback for after {@link #setRestrictions} and {@link #reloadTombstone}. */
     public void addRestrictionListener(Consumer<Room> listener) {
         restrictionListeners.add(listener);
     }

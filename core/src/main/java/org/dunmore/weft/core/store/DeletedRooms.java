@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 
@@ -50,6 +51,8 @@ public final class DeletedRooms {
             Table.RETRACTED_ERASURES,
             Table.OUTBOX,
             Table.HANDED_OVER_ROOMS,
+            Table.ROOM_DELETION_TIMERS,
+            Table.TOP_LEVEL_TIMERS,
             Table.PROOF_NOTICES,
             Table.ERASURE_REQUEST_TIMERS,
             Table.PROOF_CURSORS,
@@ -73,6 +76,7 @@ public final class DeletedRooms {
 
     private final KeyValueStore store;
     private final ArrayDeque<RowRange> ranges = new ArrayDeque<>();
+    private Consumer<byte[]> citationListener = _ -> {};
 
     /** Queues a last sweep of each room that an earlier run has deleted, because that run may have crashed or written to it again. */
     public DeletedRooms(KeyValueStore store) {
@@ -115,6 +119,14 @@ public final class DeletedRooms {
                 Table.MEDIA_CITATIONS,
                 (key, _) -> ByteReader.getInt(key, key.length - 2 * Integer.BYTES) == roomNumber);
         queueScan(Table.DECLINE_EVENTS, (_, value) -> ByteReader.getInt(value, 0) == roomNumber);
+        queueScan(Table.TRANSACTIONS, (key, _) -> isTransactionOfRoom(key, roomNumber));
+    }
+
+    /** A key has a device number, a room number and an endpoint. That of any room's creation has the room number 0. */
+    private static boolean isTransactionOfRoom(byte[] key, int roomNumber) {
+        ByteReader reader = new ByteReader(key, 1, key.length);
+        reader.readVarlong();
+        return reader.readVarint() == roomNumber && !reader.readTrustedString().equals("createRoom");
     }
 
     /** Reads a bounded number of rows and bytes, and returns whether queued rows may remain. */
@@ -138,7 +150,13 @@ public final class DeletedRooms {
             return true;
         });
         keys.forEach(store::delete);
+        keys.stream().filter(Table.MEDIA_CITATIONS::containsKey).forEach(citationListener);
         return hasQueuedRows();
+    }
+
+    /** Sets the callback for the key of each row of {@link Table#MEDIA_CITATIONS} that the sweep has deleted. */
+    public void setCitationListener(Consumer<byte[]> listener) {
+        citationListener = listener;
     }
 
     public boolean hasQueuedRows() {

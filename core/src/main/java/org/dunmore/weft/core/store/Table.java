@@ -163,6 +163,9 @@ public enum Table {
 
     // Disk space: 0xDA-0xDF
     DISK_SAMPLES(0xDA),
+    ROOM_TOMBSTONES(0xDB, Kind.REPLICATED),
+    ROOM_DELETION_TIMERS(0xDC),
+    DELETED_MEMBERSHIPS(0xDD),
 
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),

@@ -77,6 +77,11 @@ public final class UnjoinedRooms {
         });
     }
 
+    /** Returns whether a join or a bundle's import may be using the room. */
+    public boolean isRetained(RoomId roomId) {
+        return retentions.containsKey(roomId);
+    }
+
     /** Records the progress of a bundle's import of the room. */
     void recordImport(RoomId roomId, boolean isComplete) {
         getRetention(roomId).importDeadlineMillis = getNow() + (isComplete ? 0 : RESUME_TIMEOUT_MILLIS);

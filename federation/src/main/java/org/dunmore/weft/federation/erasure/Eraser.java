@@ -60,6 +60,7 @@ public final class Eraser {
     private final long quarantineMillis;
     private final TopLevelServers topLevelServers = new TopLevelServers();
     private final TopLevelTimeouts timeouts;
+    private final StoredTimers timers;
     private final BackgroundJobs jobs;
     private final ProofPublisher confirmer;
     private final ProofPublisher republisher;
@@ -83,7 +84,7 @@ public final class Eraser {
         this.gateway = gateway;
         this.views = views;
         quarantineMillis = quarantine.toMillis();
-        StoredTimers timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
+        timers = new StoredTimers(context, storageAvailable, gateway.getRecovery()::isLossSuspected);
         timeouts = new TopLevelTimeouts(context, pulls, topLevelServers, timers, quarantineMillis);
         jobs = new BackgroundJobs(context.scheduler(), storageAvailable);
         confirmer = new ProofPublisher(
@@ -120,6 +121,25 @@ public final class Eraser {
         SupersededEvents.startErasing(context, signer, jobs);
         queueEarlierRedactions();
         jobs.addJob(this::deleteObsoleteRows);
+    }
+
+    /** Starts to delete the rooms that {@code usage} permits, unless one holds an unconfirmed redaction of an own event. */
+    public void startDeletingRooms(ForgottenRoomDeleter.Usage usage) {
+        new ForgottenRoomDeleter(
+                        context,
+                        gateway,
+                        jobs,
+                        timers,
+                        topLevelServers,
+                        quarantineMillis,
+                        usage.addCondition(
+                                room -> !confirmer.hasEntry(room, redaction -> targetsOwnEvent(room, redaction))))
+                .startDeleting();
+    }
+
+    private boolean targetsOwnEvent(Room room, StoredEvent redaction) {
+        StoredEvent target = views.apply(room).getRedactions().findTarget(redaction);
+        return target != null && signer.maySign(room, target);
     }
 
     /** Returns whether everything that the stored events allow to be confirmed and erased by now has been. */

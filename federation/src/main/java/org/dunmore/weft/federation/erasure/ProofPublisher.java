@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
@@ -105,6 +106,11 @@ final class ProofPublisher {
     /** Returns the running time for which the entry at {@code position} has not been suspended, or 0 if there is none. */
     long measureWaitMillis(Room room, int position) {
         return isQueued(room, position) ? timers.measureElapsedMillis(createKey(room, position)) : 0;
+    }
+
+    boolean hasEntry(Room room, Predicate<StoredEvent> filter) {
+        return context.store().listKeys(table.createKey(room.getNumber())).stream()
+                .anyMatch(key -> filter.test(room.getEvent(Table.getKeyPart(key, 2))));
     }
 
     void reevaluateEntries() {

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomTombstone;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.RoomView;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class ProofSigner {
     /** A requester of an earlier release cancels a request up to 1 s after it has stored the demotion. */
     private static final long REEVALUATION_MILLIS = 1500;
+
+    /** Stands for every deleted room in the keys of timers. */
+    private static final int DELETED_ROOM_NUMBER = Integer.MAX_VALUE;
 
     private record Requester(Room room, String serverName) {}
 
@@ -80,6 +84,9 @@ final class ProofSigner {
         Room room = context.rooms().findRoom(request.roomId());
         int position = room == null ? -1 : room.findPosition(request.eventId());
         Event lostTarget = position < 0 ? decodeTarget(request) : null;
+        if (room == null && lostTarget != null) {
+            return answerFromTombstone(requesterName, request, lostTarget);
+        }
         if (room == null || (position < 0 && lostTarget == null)) {
             return createReceipt(request, false, null);
         }
@@ -103,8 +110,9 @@ final class ProofSigner {
                         && views.apply(room).getRedactions().justifiesErasure(room.getEvent(position)))) {
             return createReceipt(request, true, null);
         }
-        boolean isDue =
-                isTopLevel ? measureEffectiveMillis(room, request) >= quarantineMillis : timeouts.hasExpired(room);
+        boolean isDue = isTopLevel
+                ? measureEffectiveMillis(room.getNumber(), request) >= quarantineMillis
+                : timeouts.hasExpired(room);
         if (!isDue || !isRequesterInformed.test(room)) {
             return createReceipt(request, false, null);
         }
@@ -114,6 +122,19 @@ final class ProofSigner {
                 lostTarget == null
                         ? eraseOwnEvent(room, room.getEvent(position))
                         : ErasureProof.signErasure(context.identity(), lostTarget.origin(), lostTarget.id()));
+    }
+
+    /** Members had held this server's demotions for a whole quarantine when it deleted the room, so it offers no tips. */
+    private ErasureReceipt answerFromTombstone(String requesterName, ErasureRequest request, Event target) {
+        RoomTombstone tombstone = RoomTombstone.readFrom(context.store(), request.roomId());
+        if (tombstone == null || !tombstone.topLevelServerNames().contains(requesterName)) {
+            return createReceipt(request, tombstone != null, null);
+        }
+        if (measureEffectiveMillis(DELETED_ROOM_NUMBER, request) < quarantineMillis) {
+            return createReceipt(request, false, null);
+        }
+        context.store().delete(createTimerKey(DELETED_ROOM_NUMBER, target.id()));
+        return createReceipt(request, true, ErasureProof.signErasure(context.identity(), target.origin(), target.id()));
     }
 
     boolean maySign(Room room, StoredEvent target) {
@@ -133,22 +154,22 @@ final class ProofSigner {
             // A restore repeats this erasure, although this server may not read the erasure event.
             context.rooms().getErasureCodes().recordErasure(room.getId(), room.getEvent(target.getPosition()));
         }
-        context.store().delete(createTimerKey(room, target.getId()));
+        context.store().delete(createTimerKey(room.getNumber(), target.getId()));
         return proof;
     }
 
     /** A requester of an earlier release applies no quarantine, so this server counts it from the first request. */
-    private long measureEffectiveMillis(Room room, ErasureRequest request) {
+    private long measureEffectiveMillis(int roomNumber, ErasureRequest request) {
         Long statedMillis = request.effectiveMillis();
         return statedMillis != null
                 ? statedMillis
-                : timers.measureElapsedMillis(createTimerKey(room, request.eventId()));
+                : timers.measureElapsedMillis(createTimerKey(roomNumber, request.eventId()));
     }
 
-    private static byte[] createTimerKey(Room room, EventId targetId) {
+    private static byte[] createTimerKey(int roomNumber, EventId targetId) {
         return Table.ERASURE_REQUEST_TIMERS
                 .startKey()
-                .writeInt(room.getNumber())
+                .writeInt(roomNumber)
                 .writeBytes(targetId.toBytes())
                 .toByteArray();
     }

@@ -195,7 +195,7 @@ public final class JoinFetcher {
 
     private boolean isJoined(RoomId roomId) {
         Room room = context.rooms().findRoom(roomId);
-        return room != null && room.getServers().isJoined(context.getServerName());
+        return room != null && room.getServers().isJoined(context.getServerName()) && !room.awaitsOwnEvents();
     }
 
     private final class Join {
@@ -400,7 +400,10 @@ public final class JoinFetcher {
 
         /** The last server of an empty room is told of every later join, so it can join from its own copy. */
         private boolean isLastServer() {
-            return getAdmittingServers().contains(context.getServerName());
+            Room room = context.rooms().findRoom(roomId);
+            return room != null
+                    && !room.awaitsOwnEvents()
+                    && getAdmittingServers().contains(context.getServerName());
         }
 
         /** Queues and dials the first servers among {@code serverNames} that have not answered. */
@@ -642,12 +645,13 @@ public final class JoinFetcher {
         }
 
         /**
-         * Ends the search if the history from {@code source} is current. It is not if the source has left, or if it regards
+         * Ends the search if the history from {@code source} is current. It is not if the source has left or lacks events of this server, or if it regards
          * the room as empty although another server has refused the join as a member.
          */
         private void checkSource(Peer source) {
             Room room = context.rooms().findRoom(roomId);
             if (room != null
+                    && !room.awaitsOwnEvents()
                     && (room.getServers().isJoined(source.getName())
                             || (!anyForbidden && getAdmittingServers().contains(source.getName())))) {
                 finishJoin(null);

@@ -118,10 +118,22 @@ public final class OwnEventDelivery {
         }
     }
 
-    /** Returns the ends of this server's chains, under any of its keys, that may not be in the past of one another. */
+    /** Returns whether this server has left the room of {@code replica}, and enough members have confirmed its heads and tips. */
+    public boolean hasDeliveredLastEvents(RoomReplica replica) {
+        Task task = new Task(replica);
+        byte[] digest = task.computeDeliveredValue();
+        byte[] storedValue = context.store().get(task.getKey());
+        return !task.joined && storedValue != null && Arrays.equals(Arrays.copyOf(storedValue, digest.length), digest);
+    }
+
     private List<EventId> findOwnHeadIds(Room room) {
+        return findHeadIds(room, context.getServerName());
+    }
+
+    /** Returns the ends of the chains of {@code serverName}, under any of its keys, that may not be in the past of one another. */
+    public static List<EventId> findHeadIds(Room room, String serverName) {
         return room.getChains().getOrigins().stream()
-                .filter(origin -> origin.getCertificate().name().equals(context.getServerName()))
+                .filter(origin -> origin.getCertificate().name().equals(serverName))
                 .flatMap(origin -> origin.getBranches().stream()
                         .filter(branch -> branch.isTip() || branch.equals(origin.getLatestBranch())))
                 .map(Branch::getHeadId)

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.LastServers;
@@ -26,6 +27,14 @@ final class ReopeningDelivery {
     ReopeningDelivery(NodeContext context, Outbox outbox) {
         this.context = context;
         this.outbox = outbox;
+        context.rooms().addDeletionListener(this::cancelOffers);
+    }
+
+    private void cancelOffers(Room room) {
+        offersByServer
+                .values()
+                .forEach(offers ->
+                        Optional.ofNullable(offers.remove(room.getId())).ifPresent(outbox::cancelDelivery));
     }
 
     /** Repeats the peer's offers once, because a restore of its disk may have undone them. */

@@ -32,6 +32,12 @@ final class CitationBackfill {
         alarm = new Alarm(context.scheduler(), this::indexSlice);
     }
 
+    static List<Room> listUnindexedRooms(NodeContext context) {
+        return context.rooms().getRooms().stream()
+                .filter(room -> context.store().get(Table.CITATION_BACKFILL.createKey(room.getNumber())) != null)
+                .toList();
+    }
+
     void startBackfill() {
         byte[] markerKey = Table.CITATION_BACKFILL.createKey();
         if (context.store().get(markerKey) == null) {

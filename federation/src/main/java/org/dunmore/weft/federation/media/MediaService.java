@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
@@ -96,6 +97,9 @@ public final class MediaService {
                         node, peers::isStorageAvailable, (room, event) -> addCitations(room, event, index::hasCitation))
                 .startBackfill();
         node.rooms().addErasureListener(this::removeCitations);
+        node.rooms()
+                .getDeletedRooms()
+                .setCitationListener(key -> deleteIfUncited(MediaId.read(new ByteReader(key, 1, key.length))));
         listPendingDeletions(node.store()).forEach(this::deleteAfterSync);
     }
 
@@ -178,6 +182,27 @@ public final class MediaService {
     /** Returns whether any event that is not erased cites the file, verified or not. */
     public boolean hasCitation(MediaId id) {
         return !index.listCitationsAfter(id, null, 1).isEmpty();
+    }
+
+    /**
+     * Starts a scan that passes {@code consumer} each room that cites an upload of this server, or whose citations are not all
+     * indexed. Each call of the result reads one page, and returns whether more may follow.
+     */
+    public BooleanSupplier startUploadScan(Consumer<Room> consumer) {
+        List<Citation> page = new ArrayList<>();
+        return () -> {
+            Citation previous = page.isEmpty() ? null : page.getLast();
+            if (previous == null) {
+                CitationBackfill.listUnindexedRooms(context.node()).forEach(consumer);
+            }
+            page.clear();
+            page.addAll(index.listCitationsAfter(null, previous, CITATION_PAGE_SIZE));
+            page.stream()
+                    .filter(citation -> context.files().findUploader(citation.mediaId()) != null)
+                    .map(Citation::room)
+                    .forEach(consumer);
+            return page.size() == CITATION_PAGE_SIZE;
+        };
     }
 
     /** Returns the cost. */
@@ -278,6 +303,13 @@ public final class MediaService {
                 .map(Citation::getSender)
                 .filter(sender ->
                         Identifiers.isUserOfServer(sender, context.node().getServerName()));
+    }
+
+    /** No erasure would reach a cached file whose last citation was in a deleted room. */
+    private void deleteIfUncited(MediaId id) {
+        if (!hasCitation(id) && context.files().findUploader(id) == null) {
+            var _ = context.files().deleteFile(id);
+        }
     }
 
     /** Deletes the file if it has no verified citation, and releases a retained one that its forwarder no longer cites. */

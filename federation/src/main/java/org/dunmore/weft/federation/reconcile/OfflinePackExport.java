@@ -58,9 +58,13 @@ public final class OfflinePackExport {
                 || (admittingServers.contains(replica.getLocalRoom().getServerName())
                         && rights.hasInvitedUser(serverName))) {
             List<Head> heads = HeadsBuilder.buildHeads(room, HeadsBuilder.findSuspectedForkOrigins(room, peerHeads));
-            OfflinePackExport export =
-                    new OfflinePackExport(replica, computeHeldEvents(room, peerHeads, heldPositions), heads, null);
-            export.isForInvitee = !admittingServers.contains(serverName);
+            boolean isForInvitee = !admittingServers.contains(serverName);
+            // A former member may have deleted its copy.
+            EventSet held = isForInvitee && room.getServers().findLatestBranch(serverName) != null
+                    ? new EventSet(room)
+                    : computeHeldEvents(room, peerHeads, heldPositions);
+            OfflinePackExport export = new OfflinePackExport(replica, held, heads, null);
+            export.isForInvitee = isForInvitee;
             return export;
         }
         LocalRoom local = replica.getLocalRoom();

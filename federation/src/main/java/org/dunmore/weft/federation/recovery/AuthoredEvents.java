@@ -19,6 +19,10 @@ final class AuthoredEvents {
         }
     }
 
+    void removeRoom(RoomId roomId) {
+        statePositionsByRoom.remove(roomId);
+    }
+
     boolean containsRoom(RoomId roomId) {
         return statePositionsByRoom.containsKey(roomId);
     }

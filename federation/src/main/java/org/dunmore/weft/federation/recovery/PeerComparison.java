@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomTombstone;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -305,6 +306,14 @@ final class PeerComparison {
     private void compareRoom(Connection connection, ListedRoom entry) {
         RoomId roomId = entry.roomId();
         Room room = context.rooms().findRoom(roomId);
+        if ((room == null ? RoomTombstone.readFrom(context.store(), roomId) != null : room.awaitsOwnEvents())
+                && !completeness.isIncomplete(roomId)) {
+            // This is no loss. If the peer takes this server for a member, a merge may have canceled its removal.
+            if (room != null || entry.ownEventId() != null) {
+                fetchMissingTip(connection, entry);
+            }
+            return;
+        }
         boolean member = room != null && room.getServers().isJoined(peer.getName());
         if (member) {
             creditRoom(connection, roomId);

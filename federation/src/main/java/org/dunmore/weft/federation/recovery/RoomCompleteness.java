@@ -43,6 +43,11 @@ final class RoomCompleteness {
         rooms.getRooms().stream().filter(this::isShared).forEach(room -> uncomparedRoomIds.add(room.getId()));
     }
 
+    /** Stops waiting for a comparison of a deleted room. */
+    void removeRoom(RoomId roomId) {
+        uncomparedRoomIds.remove(roomId);
+    }
+
     boolean isUncompared(RoomId roomId) {
         return uncomparedRoomIds.contains(roomId);
     }
@@ -90,7 +95,7 @@ final class RoomCompleteness {
         boolean returned = rooms.hasAuthoredSinceStart(room)
                 ? current.branchCount > atStart.branchCount || current.otherKeyPosition != atStart.otherKeyPosition
                 : !current.equals(atStart);
-        return returned && everIncompleteRoomIds.add(room.getId());
+        return returned && !room.replacesDeletedCopy() && everIncompleteRoomIds.add(room.getId());
     }
 
     void recordMissingEvent(RoomId roomId, EventId eventId) {

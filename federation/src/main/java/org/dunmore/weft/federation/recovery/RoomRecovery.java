@@ -164,6 +164,10 @@ public final class RoomRecovery implements RecoveryGate {
                         .addresses()
                         .containsAll(context.settings().seeds());
         completeness = new RoomCompleteness(context.rooms());
+        context.rooms().addDeletionListener(room -> {
+            completeness.removeRoom(room.getId());
+            authoredEvents.removeRoom(room.getId());
+        });
         transactions = new TransactionBackup(context);
         longestRoundTrip = new LongestRoundTrip(context);
         lister = new RoomLister(context);
@@ -175,7 +179,7 @@ public final class RoomRecovery implements RecoveryGate {
     @Override
     public boolean isReady(@Nullable RoomId roomId) {
         Room room = roomId == null ? null : context.rooms().findRoom(roomId);
-        return isServing(roomId) && (room == null || room.getRestrictions().isEmpty());
+        return isServing(roomId) && (room == null || (room.getRestrictions().isEmpty() && !room.awaitsOwnEvents()));
     }
 
     @Override

@@ -77,6 +77,15 @@ record ChunkIndex(KeyValueStore store) {
         addGap(room, new Gap(chunks.getLast().startPosition(), chunks.getFirst().endPosition()));
     }
 
+    /** Deletes all chunks and gaps of {@code room}. */
+    void deleteRoom(Room room) {
+        listChunksBefore(room, Integer.MAX_VALUE, Integer.MAX_VALUE).forEach(chunk -> chunk.deleteParts(store));
+        for (int section : new int[] {CHUNKS, GAPS}) {
+            store.listKeys(Table.ROOM_ARCHIVE.createKey(section, room.getNumber()))
+                    .forEach(store::delete);
+        }
+    }
+
     void addGap(Room room, Gap gap) {
         if (gap.startPosition < gap.endPosition) {
             store.put(

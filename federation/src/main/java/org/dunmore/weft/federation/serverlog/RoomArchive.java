@@ -66,7 +66,7 @@ final class RoomArchive {
             alarm.wakeNow();
         });
         context.rooms().addAppendListener(this::handleAppended);
-        context.rooms().addDeletionListener(room -> appendedRoomIds.remove(room.getId()));
+        context.rooms().addDeletionListener(this::handleDeleted);
         context.rooms().addErasureListener((room, position, _) -> handleErased(room, position));
         context.rooms().getRooms().forEach(this::handleAppended);
         index.listRoomsWithGaps()
@@ -97,6 +97,13 @@ final class RoomArchive {
 
     int getUnarchivedRoomCount() {
         return unarchivedRoomIds.size();
+    }
+
+    private void handleDeleted(Room room) {
+        appendedRoomIds.remove(room.getId());
+        gapRoomIds.remove(room.getId());
+        unarchivedRoomIds.remove(room.getId());
+        index.deleteRoom(room);
     }
 
     private void handleAppended(Room room) {

@@ -94,11 +94,7 @@ final class PromiseChecker {
         }
         rooms.addDeletionListener(room -> {
             checkedLengths.remove(room.getId());
-            requirePromise(
-                    room.getServers().findLatestBranch(server.getName()) == null,
-                    "P1: %s deleted its own events of %s",
-                    server,
-                    room.getId());
+            checkDeletion(server, room);
         });
         rooms.addAppendListener(room -> {
             Integer checkedLength = checkedLengths.put(room.getId(), room.getLength());
@@ -106,6 +102,30 @@ final class PromiseChecker {
                 checkEvent(process, room, room.getEvent(position));
             }
         });
+    }
+
+    /** P1: a server deletes own events only if it has left, and another honest server holds each. */
+    private void checkDeletion(SimulatedServer server, Room room) {
+        requirePromise(
+                !room.getServers().isJoined(server.getName()),
+                "P1: %s deleted the joined room %s",
+                server,
+                room.getId());
+        for (int position = 0; position < room.getLength(); position++) {
+            StoredEvent event = room.getEvent(position);
+            requirePromise(
+                    !room.getOrigin(event).getCertificate().name().equals(server.getName())
+                            || serversByName.values().stream()
+                                    .anyMatch(other -> other.isHonest()
+                                            && other.isRunning()
+                                            && other.hasEvent(room.getId(), event.getId())),
+                    "P1: %s deleted the last copy of %s",
+                    server,
+                    event.getId());
+        }
+        confirmations
+                .getOrDefault(server, new ArrayList<>())
+                .removeIf(confirmation -> confirmation.roomId.equals(room.getId()));
     }
 
     /** P6: servers with the same tips have the same state, and show the same events in the same order. */

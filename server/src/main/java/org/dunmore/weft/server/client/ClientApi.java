@@ -24,6 +24,7 @@ import org.dunmore.weft.server.client.room.Profiles;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.room.RoomDirectory;
 import org.dunmore.weft.server.client.room.RoomUpgrades;
+import org.dunmore.weft.server.client.room.RoomUsage;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.ServerNotices;
 import org.dunmore.weft.server.client.room.Transactions;
@@ -47,6 +48,7 @@ public final class ClientApi {
     private final TimelineApi timeline;
     private final Reachability reachability;
     private final RoomUpgrades upgrades;
+    private final RoomUsage roomUsage;
     private final RegistrationTokens registrationTokens;
 
     public ClientApi(ServerContext context) {
@@ -81,6 +83,7 @@ public final class ClientApi {
         Memberships memberships = new Memberships(context, rooms, accounts, profiles, queries, keys.getPolicy());
         Transactions transactions = new Transactions(context);
         profiles.addRoutes(routes);
+        roomUsage = new RoomUsage(context, accounts, memberships);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
@@ -153,6 +156,10 @@ public final class ClientApi {
 
     public Router getRouter() {
         return router;
+    }
+
+    public RoomUsage getRoomUsage() {
+        return roomUsage;
     }
 
     public RoomUpgrades getUpgrades() {

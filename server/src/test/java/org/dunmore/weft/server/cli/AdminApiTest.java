@@ -76,7 +76,7 @@ class AdminApiTest extends FederationFixture {
                         .statusCode())
                 .isEqualTo(401);
         assertThat(fetchPath("/metrics", "").body())
-                .contains("weft_rooms 1.0", "weft_commits_total")
+                .contains("weft_rooms 1.0", "weft_commits_total", "weft_disk_days_left +Inf")
                 .doesNotContain(roomId);
     }
 

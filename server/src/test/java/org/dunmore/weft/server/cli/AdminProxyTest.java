@@ -33,6 +33,16 @@ class AdminProxyTest extends FederationFixture {
     }
 
     @Test
+    void doctorWarnsOfFewDaysOfDiskLeft() throws Exception {
+        ObjectNode status = (ObjectNode) federation.createAdminClient("north").get("/status");
+        assertThat(status.get("disk_days_left").isNull()).isTrue();
+        status.put("disk_free_bytes", 20L << 30).put("disk_days_left", 3.5);
+
+        assertThat(runThroughProxy("/status", () -> status, "doctor"))
+                .containsPattern("warning +disk +20480 MiB free, enough for 3.5 days");
+    }
+
+    @Test
     void backupDoesNotReportAFileThatIsErasedAfterItsCheckpoint() throws Exception {
         assertThat(createBackupDuringAnErasure()).contains("Saved").doesNotContain("Warning");
         assertThat(runOn("north", "backup", directory.resolve("second"))).contains("1 uploaded files are missing");

@@ -2,8 +2,11 @@ package org.dunmore.weft.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.dunmore.weft.core.graph.ErasureScrubber;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomTombstone;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,5 +50,35 @@ class RoomDeletionTest {
                         .body()
                         .findValuesAsString("body"))
                 .containsExactly("private text");
+    }
+
+    @Test
+    void clientThatSyncsDuringARefetchGetsTheWholeStateAfterItsRejoin() {
+        String roomId = owner.createRoom("{'preset':'public_chat','name':'Ward'}");
+        south.pullFrom(north, roomId);
+        invitee.joinRoom(roomId).assertOk();
+        ApiFixture stale = new ApiFixture("stale.test");
+        stale.pullFrom(south, roomId);
+        invitee.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        north.pullFrom(south, roomId);
+        String token = invitee.get("/sync").getString("next_batch");
+        Room room = south.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> {
+            new RoomTombstone(room.getTipIds(), List.of()).writeTo(south.store, room.getId());
+            south.rooms.deleteRoom(room);
+        });
+
+        south.pullFrom(stale, roomId);
+        ApiFixture.Reply partial = invitee.get("/sync?since=" + token);
+        assertThat(partial.body().toString()).doesNotContain(roomId);
+        assertThat(invitee.get("/joined_rooms").body().path("joined_rooms")).isEmpty();
+        assertThat(invitee.sendText(roomId, "fork").status()).isIn(403, 502);
+
+        south.pullFrom(north, roomId);
+        invitee.joinRoom(roomId).assertOk();
+        assertThat(invitee.get("/sync?since=" + partial.getString("next_batch"))
+                        .body()
+                        .findValuesAsString("type"))
+                .contains("m.room.create", "m.room.name");
     }
 }

@@ -87,6 +87,7 @@ public final class LostChangeNotifier {
     /** Also reports the losses that the previous run has stored but not reported. */
     public void startChecks() {
         context.rooms().addAppendListener(this::handleAppend);
+        context.rooms().addDeletionListener(room -> checkpoints.remove(room.getId()));
         List<Room> rooms = context.rooms().getRooms().stream()
                 .filter(LevelDocument::storesDeltas)
                 .toList();
@@ -100,7 +101,7 @@ public final class LostChangeNotifier {
     }
 
     private void handleAppend(Room room) {
-        if (!LevelDocument.storesDeltas(room)) {
+        if (room.isDeleted() || !LevelDocument.storesDeltas(room)) {
             return;
         }
         Checkpoint checkpoint = checkpoints.getOrDefault(room.getId(), Checkpoint.EMPTY);
@@ -133,6 +134,7 @@ public final class LostChangeNotifier {
         if (room == null) {
             scheduledRoomIds.remove(roomId);
         } else if (!context.commitGate().isStorageAvailable()
+                || room.awaitsOwnEvents()
                 || (postponementCount < MAX_POSTPONEMENTS
                         && (context.gateway().hasPendingEvents(roomId)
                                 || context.gateway().getRecovery().isRecovering(roomId)))) {

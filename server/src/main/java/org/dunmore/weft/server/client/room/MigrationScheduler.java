@@ -88,6 +88,10 @@ final class MigrationScheduler {
                 startWatchingJobs(room.getId());
             }
         });
+        context.rooms().addDeletionListener(room -> {
+            checkedFrontiers.remove(room.getId());
+            jobsByRoom.remove(room.getId());
+        });
         context.gateway().addInviteListener(userId -> {
             if (!watchesByRoom.isEmpty()) {
                 context.gateway().getInvites(userId).forEach(invite -> startWatchingJobs(invite.roomId()));
@@ -187,6 +191,11 @@ final class MigrationScheduler {
         }
 
         private void startRun() {
+            if (!jobsByRoom.getOrDefault(roomId, Map.of()).containsValue(this)) {
+                // The room was deleted, and the reconciler's indexes do not apply to a new copy.
+                nextRun.complete(null);
+                return;
+            }
             isRunRequested = false;
             if (retryTimer != null) {
                 retryTimer.cancel(false);

@@ -18,6 +18,7 @@ import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -129,6 +130,11 @@ public final class RoomAccess {
     }
 
     StoredEvent appendEvent(Room room, EventBody body) {
+        if (room.awaitsOwnEvents()) {
+            throw new RemoteFailureException(
+                    RemoteFailureException.Reason.UNREACHABLE,
+                    "this server's earlier events of room " + room.getId() + " have not returned yet");
+        }
         room.getRestrictions().requirePermitted(room, body);
         return accounts.authorMarkedEvent(room, body);
     }

@@ -80,6 +80,10 @@ final class ChangeLog {
     }
 
     void recordChange(Room room, int retractionCount) {
+        if (room.awaitsOwnEvents()) {
+            // A version with a hidden join would make its user's client count as holding the room up to there.
+            return;
+        }
         List<RoomVersion> versions = versionsByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new ArrayList<>(1));
         versionsByRoomNumber.putLast(room.getNumber(), versions);
         long firstNumber = ++lastNumber;

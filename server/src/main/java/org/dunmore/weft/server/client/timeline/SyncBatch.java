@@ -382,6 +382,9 @@ final class SyncBatch {
         if (checkedRoomCount != SyncToken.ALL_ROOMS_KNOWN) {
             checkUserRooms();
         }
+        for (RoomId roomId : registry.getDeletedMemberships().listUnreadRoomIds(viewer.userId(), since)) {
+            reportInviteOrLeave(roomId);
+        }
         response.invites.getEndedRoomIds().stream()
                 .filter(this::reportsInvitesOf)
                 .forEach(this::closeRoom);
@@ -396,14 +399,18 @@ final class SyncBatch {
                 user.scheduleWake();
                 return;
             }
-            if (response.invites.hasInvite(roomId)) {
-                response.invites.requireInvite(roomId);
-            } else if (reportsInvitesOf(roomId)) {
-                closeRoom(roomId);
-            }
+            reportInviteOrLeave(roomId);
             checkedRoomCount++;
         }
         hasBacklog |= roomIds.size() == MAX_CHECKED_ROOMS;
+    }
+
+    private void reportInviteOrLeave(RoomId roomId) {
+        if (response.invites.hasInvite(roomId)) {
+            response.invites.requireInvite(roomId);
+        } else if (reportsInvitesOf(roomId)) {
+            closeRoom(roomId);
+        }
     }
 
     /** Returns false for a room that is filtered out, or that is or will be in another section. */

@@ -41,6 +41,7 @@ final class SyncRegistry {
     private final MembershipIndex memberships;
     private final ChangeLog changeLog;
     private final UserRooms userRooms;
+    private final DeletedMemberships deletedMemberships;
     private final SizedCache<MessageBlock> messageBlocks = MessageIndex.createCache();
     private final Map<String, SyncUser> usersById = new HashMap<>();
     private final Int2ObjectMap<SyncRoom> roomsByNumber = new Int2ObjectOpenHashMap<>();
@@ -57,6 +58,7 @@ final class SyncRegistry {
         this.workQueue = workQueue;
         changeLog = new ChangeLog(context.store(), context.rooms());
         userRooms = new UserRooms(context.store());
+        deletedMemberships = new DeletedMemberships(context.store());
         context.gateway()
                 .getReplicatedStore()
                 .addListener(Table.USER_ROOMS, key -> handleMembershipChange(userRooms.handleReturnedRow(key)));
@@ -64,6 +66,11 @@ final class SyncRegistry {
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
         context.rooms().addAppendListener(this::handleAppend);
         context.rooms().addDeletionListener(this::removeRoom);
+        context.rooms().addRestrictionListener(room -> {
+            if (room.replacesDeletedCopy()) {
+                handleRoomChange(room);
+            }
+        });
         context.rooms()
                 .addTypeListener(
                         EventTypes.REDACTION,
@@ -200,6 +207,10 @@ final class SyncRegistry {
         return invites;
     }
 
+    DeletedMemberships getDeletedMemberships() {
+        return deletedMemberships;
+    }
+
     UserRooms getUserRooms() {
         return userRooms;
     }
@@ -281,6 +292,10 @@ final class SyncRegistry {
 
     private void removeRoom(Room room) {
         roomsByNumber.remove(room.getNumber());
+        deletedMemberships.addRoom(
+                room,
+                context.serverName(),
+                changeLog.getLatestVersion(room.getNumber()).lastNumber());
         changeLog.removeRoom(room);
         // The copy may have hidden an invite that another server reports.
         inviteVersion++;

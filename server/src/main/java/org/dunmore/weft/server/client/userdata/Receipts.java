@@ -81,6 +81,17 @@ public final class Receipts {
         this.changeListener = changeListener;
         store = context.store();
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
+        context.rooms().addDeletionListener(room -> deleteReceipts(room.getId()));
+    }
+
+    /** Receipts name positions, which another copy of the room does not share. */
+    private void deleteReceipts(RoomId roomId) {
+        receiptsByRoom.remove(roomId);
+        Stream.of(
+                        storedReceipts.encodeKey(roomId.toString()),
+                        storedReceipts.encodeKey(ARCHIVE_PREFIX, roomId.toString()),
+                        storedReceipts.encodeKey(FULLY_READ_PREFIX, roomId.toString()))
+                .forEach(prefix -> store.listKeys(prefix).forEach(store::delete));
     }
 
     public void addRoutes(SessionRouter routes) {
