@@ -23,6 +23,7 @@ final class ParentSearch {
     /** How long a server without a parent waits for one candidate before it also tries the next. */
     private static final long CANDIDATE_TIMEOUT_MILLIS = 700;
 
+    private static final long NEW_CONNECTION_MILLIS = 15_000;
     private static final int QUEUED_TIMEOUT_FACTOR = 3;
     private static final int MAX_FAILOVER_DIALS = 6;
 
@@ -57,10 +58,17 @@ final class ParentSearch {
         return connection != null && connection.wasHeardSince(millis - 2 * POLL_MILLIS);
     }
 
-    /** See {@link Connection#isLate}. */
+    /** See {@link Connection#isLate}. A new WAN connection has not measured its queue yet, so it must be overdue. */
     static boolean isLate(Peer peer) {
         Connection connection = peer.getConnection();
-        return connection != null && connection.isLate();
+        return connection != null
+                && connection.isLate()
+                && (connection.isOverdue() || !hasNewConnection(peer, connection.getUnansweredSinceMillis()));
+    }
+
+    static boolean hasNewConnection(Peer peer, long millis) {
+        return peer.isOverWan()
+                && millis - requireNonNull(peer.getConnection()).getOpenedMillis() < NEW_CONNECTION_MILLIS;
     }
 
     /** A pong does not wake the room, so a new search is polled often. */
@@ -111,11 +119,10 @@ final class ParentSearch {
      * all are pinged at once and the first to respond is taken.
      */
     @Nullable
-    Peer findSuccessor(Peer silentParent, boolean localOnly, long now) {
+    Peer findSuccessor(Peer silentParent, long now) {
         startMillis = Math.min(startMillis, now);
-        boolean farAllowed = !localOnly
-                && (!selector.mayHaveLocalCandidate()
-                        || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS));
+        boolean farAllowed = !selector.mayHaveLocalCandidate()
+ || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS);
         List<Peer> options = Stream.concat(
                         topology.getCandidates().stream().filter(peer -> peer.getDistanceClass() == 0),
                         selector.getUsableCandidates().stream()

@@ -28,7 +28,6 @@ final class ParentSelector {
     private static final long MAX_PACK_INTERVAL_MILLIS = 60_000;
 
     private final String serverName;
-    private final PeerManager peers;
     private final DialRequests dials;
     private final RoomReplica replica;
     private final RoomTopology topology;
@@ -58,7 +57,6 @@ final class ParentSelector {
             RoomTopology topology,
             Demotions demotions) {
         this.serverName = serverName;
-        this.peers = peers;
         this.dials = dials;
         this.replica = replica;
         this.topology = topology;
@@ -83,7 +81,7 @@ final class ParentSelector {
         selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent(now)), now);
         Peer successor = parent == null
                 ? search.findParent(now)
-                : silent ? search.findSuccessor(parent, peers.isHealing(), now) : findBetterParent(parent, now);
+                : silent ? search.findSuccessor(parent, now) : findBetterParent(parent, now);
         if (successor != null) {
             if (parent != null && ParentSearch.isLate(parent)) {
                 lastSilentParent = parent;
@@ -95,7 +93,7 @@ final class ParentSelector {
         if (parent == null
                 ? !topology.getCandidates().isEmpty()
                 : isParentSilent(now)
-                        || (!ParentSearch.wasAliveAt(parent, parentSinceMillis) && mayReplaceSilentParent(now))) {
+                        || (isUnconfirmed(parent) && mayReplaceSilentParent(now))) {
             return search.getNextPollMillis(now);
         }
         search.endSearch();
@@ -149,26 +147,28 @@ final class ParentSelector {
                 && topology.getRanking().ranksAboveSelf(peer);
     }
 
-    /** A new parent responds to the subscription at once, so it has less time than an established one. */
+    /** A parent that was taken in a failover responds to the subscription at once, unless the same cut has taken it. */
     private boolean isParentSilent(long now) {
         return parent != null
                 && (ParentSearch.isLate(parent)
-                        || (!ParentSearch.wasAliveAt(parent, parentSinceMillis)
+                        || (isUnconfirmed(parent)
                                 && now - parentSinceMillis
                                         > requireNonNull(parent.getConnection()).getExpectedRoundTripMillis()
                                                 + ParentSearch.POLL_MILLIS / 4))
                 && mayReplaceSilentParent(now);
     }
 
+    private boolean isUnconfirmed(Peer current) {
+        return !ParentSearch.wasAliveAt(current, parentSinceMillis)
+                && !ParentSearch.hasNewConnection(current, parentSinceMillis);
+    }
+
     /**
-     * In a heal a silent parent may only be busy, or behind a full link. It stays the parent, and the fetch scheduler goes
-     * around it. Only within a site is a replacement cheap enough for the rooms that have no gap. Outside a heal, the
-     * report of a gap counts only if packs have arrived, because a lost parent cannot end its report.
+     * A parent that delivers a gap may only be busy, or behind a full link, and catch-up goes around it. The report of a
+     * gap counts only if packs have arrived, because a lost parent cannot end its report.
      */
     private boolean mayReplaceSilentParent(long now) {
-        return peers.isHealing()
-                ? !replica.isGapReported() && parent != null && !parent.isShared()
-                : !replica.isGapReported() || now - replica.getLastBulkMillis() > MAX_PACK_INTERVAL_MILLIS;
+        return !replica.isGapReported() || now - replica.getLastBulkMillis() > MAX_PACK_INTERVAL_MILLIS;
     }
 
     private @Nullable Peer findBetterParent(Peer current, long now) {

@@ -146,9 +146,7 @@ public final class TreeDissemination implements Dissemination {
                         .noneMatch(other -> other.getState().isEager()
                                 && other.getPeer().getSite().equals(child.getSite())
                                 && preference.compare(other.getPeer(), child) < 0
-                                && !(peers.isHealing()
-                                        ? other.getPeer().isOverdue()
-                                        : ParentSearch.isLate(other.getPeer())))
+                                && !ParentSearch.isLate(other.getPeer()))
                 && (!peers.isHealing()
                         || getSiteRank() == 0
                         || topology.getRankInSite(child) == 0

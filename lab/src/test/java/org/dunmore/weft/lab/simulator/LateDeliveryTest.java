@@ -80,7 +80,6 @@ class LateDeliveryTest {
     }
 
     @Test
-    @ExpectedToFail("for 12 s after a gap in any room, a server keeps its silent parents at other sites")
     void gapInAnotherRoomDoesNotDelayTheReplacementOfAParent() {
         TreeFixture fixture = new TreeFixture("abc")
                 .addLink("ab", 10_000_000, 40)
