@@ -73,7 +73,9 @@ final class DialPolicy {
         if (metered || peer.isMetered()) {
             return METERED_RETRY_FACTOR * (priority.isUrgent() ? DialPriority.GAP : priority).getRetryMillis(true);
         }
-        return (peer.handshakeFailed ? DialPriority.SEARCH : priority).getRetryMillis(peer.isOverWan());
+        return Math.max(
+                (peer.handshakeFailed ? DialPriority.SEARCH : priority).getRetryMillis(peer.isOverWan()),
+                peer.isShared() && !peer.getAddresses().isEmpty() ? peer.blockedPath.getMinRetryMillis() : 0);
     }
 
     /** Returns whether a dial may start while an earlier one is unanswered. */

@@ -43,6 +43,7 @@ public final class Peer {
     @Nullable
     Connection connection;
 
+    final BlockedPathDetector blockedPath = new BlockedPathDetector();
     final PathEstimator path = new PathEstimator();
     String reportedSiteName = "";
 
@@ -253,6 +254,13 @@ public final class Peer {
         packChunkBytes += byteCount;
     }
 
+    /** Records that an event of the peer's own chain has been stored, whoever delivered it. */
+    public void recordOwnEvent(long now) {
+        if (hasFailed()) {
+            blockedPath.recordIndirectEvent(now);
+        }
+    }
+
     public void recordDeliveredEvents(int eventCount) {
         deliveredEventCount += eventCount;
     }
@@ -320,6 +328,7 @@ public final class Peer {
         }
         lastReachedMillis = now;
         failureCount = 0;
+        blockedPath.clearEvents();
         handshakeFailed = false;
     }
 

@@ -184,6 +184,15 @@ public final class Replicator {
         replica.getLocalRoom().sendLimit().handleAppended();
         appendedReplicas.add(replica);
         lastAppendMillis = context.scheduler().getNow();
+        recordLastOrigin(room);
+    }
+
+    private void recordLastOrigin(Room room) {
+        Peer origin = peers.getDirectory()
+                .findPeer(room.getOrigin(room.getEvent(room.getLength() - 1)).getCertificate().name());
+        if (origin != null) {
+            origin.recordOwnEvent(lastAppendMillis);
+        }
     }
 
     private void removeReplica(Room room) {
