@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.live;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,10 +22,12 @@ public final class MemberRanking {
     /** With all members near and reachable, each server has this many children. */
     private static final int FAN_OUT = 4;
 
+    private static final int MAX_CAMP_SIZE = 3;
     private static final int MIN_LARGE_SITE_SIZE = 8;
 
     private final List<Peer> rankedMembers;
     private final Map<Peer, Integer> indexes = new HashMap<>();
+    private final Set<Peer> campMembers;
     private final int ownIndex;
 
     /** {@code knownServers} are all servers of the directory, whose labels give the sizes of the sites. */
@@ -37,6 +41,10 @@ public final class MemberRanking {
                 .thenComparing(Peer::getName);
         rankedMembers = members.stream().sorted(order).toList();
         rankedMembers.forEach(member -> indexes.put(member, indexes.size()));
+        campMembers = members.stream()
+                .filter(member -> member.isMetered()
+                        || siteSizes.getOrDefault(member.getSiteLabel(), Integer.MAX_VALUE) <= MAX_CAMP_SIZE)
+                .collect(Collectors.toUnmodifiableSet());
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
     }
 
@@ -57,6 +65,11 @@ public final class MemberRanking {
 
     public boolean ranksAboveSelf(Peer peer) {
         return getIndex(peer) < ownIndex;
+    }
+
+    /** Returns whether {@code member} is metered, or at a labeled site so small that it probably has one thin uplink. */
+    boolean isAtCamp(Peer member) {
+        return campMembers.contains(member);
     }
 
     List<Peer> listMembersAboveSelf() {

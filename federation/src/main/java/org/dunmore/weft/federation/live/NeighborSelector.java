@@ -104,6 +104,7 @@ final class NeighborSelector {
         boolean healing = peers.isHealing();
         usable.sort(Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
+                .thenComparing(peer -> peer.isShared() && topology.getRanking().isAtCamp(peer))
                 .thenComparingInt(topology::getRankInSite)
                 .thenComparing(demotions::wasDemoted)
                 .thenComparingInt(this::getPathCost)

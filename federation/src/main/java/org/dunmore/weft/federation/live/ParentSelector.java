@@ -177,6 +177,7 @@ final class ParentSelector {
                 .filter(peer -> peer.isConnected()
                         && !peer.getSite().equals(current.getSite())
                         && !demotions.isDemoted(peer, now)
+                        && (topology.getRanking().isAtCamp(current) || !topology.getRanking().isAtCamp(peer))
                         && topology.getRankInSite(peer) == 0)
                 .findFirst()
                 .orElse(null);
@@ -216,7 +217,9 @@ final class ParentSelector {
         Failure failure = demotions.wasDemoted(preferred)
                 ? Failure.DEMOTED
                 : preferred.equals(lastSilentParent) ? Failure.SILENT : Failure.NONE;
-        boolean hasBetterPath = selector.getPathCost(preferred) < selector.getPathCost(current)
+        MemberRanking ranking = topology.getRanking();
+        boolean hasBetterPath = (current.isShared() && ranking.isAtCamp(current) && !ranking.isAtCamp(preferred))
+ || selector.getPathCost(preferred) < selector.getPathCost(current)
                 || topology.getRankInSite(preferred) < topology.getRankInSite(current);
         return switch (ParentExchange.decideExchange(
                 current.isShared(), preferred.isShared(), failure, hasBetterPath)) {
