@@ -24,6 +24,7 @@ public interface Protocol {
     /** The optional features that this version names to its peers. */
     List<String> FEATURES = RoomVersionFeatures.listFeatures(
             MediaMessage.FEATURE,
+            Message.DirectPack.FEATURE,
             LogMessage.FEATURE,
             MailboxMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,

@@ -37,6 +37,7 @@ public final class TreeDissemination implements Dissemination {
     private final RoomTopology topology;
     private final HealCheck healCheck;
     private final SiteContacts contacts;
+    private final DirectDelivery directDelivery;
     private boolean stable;
 
     /** For each other site, the last child that delivered events which the accepted one had not. */
@@ -63,6 +64,7 @@ public final class TreeDissemination implements Dissemination {
         bridgeFinder = new BridgeFinder(context.scheduler(), peers.getPlanner(), dials, replica, presence);
         healCheck = new HealCheck(replica, dials, topology, demotions, selector, metered);
         contacts = new SiteContacts(dials);
+        directDelivery = new DirectDelivery(replica, topology, presence, peers.getSites(), metered);
     }
 
     @Override
@@ -72,9 +74,10 @@ public final class TreeDissemination implements Dissemination {
             stable = true;
             selector.clearParent();
             replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
-            return Scheduler.NEVER;
+            return directDelivery.updateTargets(now);
         }
         topology.updateTopology(presence, now);
+        directDelivery.detectFailure(now);
         long nextMillis = selector.updateSelection(now);
         boolean contactsLinked = contacts.updateContacts(
                 getSiteRank() < RoomTopology.GATEWAY_COUNT && !metered ? topology.getRemoteSites() : List.of(),
@@ -100,9 +103,13 @@ public final class TreeDissemination implements Dissemination {
                 && replica.getMembers().stream()
                         .noneMatch(member -> member.isUnreachable() || demotions.isDemoted(member, now))
                 && replica.getLinks().stream()
-                        .allMatch(link ->
-                                link.getState().isEager() == link.getState().isTreeEdge());
-        return nextMillis;
+                        .allMatch(link -> link.getState().isEager() == link.getState().isTreeEdge());
+        return Math.min(nextMillis, directDelivery.updateTargets(now));
+    }
+
+    @Override
+    public void recordDirectEvents() {
+        directDelivery.recordDirectEvents(scheduler.getNow());
     }
 
     @Override

@@ -11,6 +11,9 @@ public interface Dissemination {
     /** Returns whether the last update left nothing that the passage of time alone could change. */
     boolean isStable();
 
+    /** Records that a direct pack had events which the tree had not delivered. */
+    void recordDirectEvents();
+
     /** Records a change in a member's reachability, distance or descriptor. */
     void handleMemberChanged();
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
+import org.dunmore.weft.federation.wire.Message.DirectPack;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -65,6 +67,8 @@ public final class RoomReplica {
     private final FetchScheduler fetchScheduler = new FetchScheduler();
     private final RefreshBudget refreshBudget = new RefreshBudget();
     private final PackStore packs;
+    private final DirectSenders directSenders;
+    private final Map<Peer, DirectReceiver> directReceivers = new LinkedHashMap<>();
     private List<Peer> members = List.of();
 
     RoomReplica(
@@ -88,6 +92,7 @@ public final class RoomReplica {
                 packs,
                 new ForkFloods(room, context.store(), scheduler),
                 peers::isStorageAvailable);
+        directSenders = new DirectSenders(local);
         timer = new UpdateTimer(scheduler, this::updateLinks);
         importer = new RoomImporter(local, refreshBudget, () -> owner.mayAuthor(room));
         inboundStreams = new InboundStreams(local, timer, importer, fetchScheduler, peers.getSites(), shared);
@@ -154,6 +159,10 @@ public final class RoomReplica {
     public void shareDemotion(Peer peer, Demotion demotion) {
         shared.latestDemotions.put(peer, demotion);
         scheduler.scheduleAction(demotion.getAllRoomsStartMillis(), () -> owner.notifyPeerChanged(peer));
+    }
+
+    public DirectSenders getDirectSenders() {
+        return directSenders;
     }
 
     public Dissemination getDissemination() {
@@ -244,6 +253,7 @@ public final class RoomReplica {
         RoomLink link = links.get(peer);
         if (link != null && !Objects.equals(link.getState().getConnection(), peer.getConnection())) {
             link.resetConnection();
+            Optional.ofNullable(directReceivers.remove(peer)).ifPresent(DirectReceiver::discardPacks);
         }
         if (link != null || rights.isJoined(peer.getName())) {
             linkIfConnected(peer);
@@ -267,6 +277,13 @@ public final class RoomReplica {
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection connection, RoomMessage message) {
         RoomLink link = getLink(connection.getPeer());
+        if (message instanceof DirectPack direct) {
+            directReceivers
+                    .computeIfAbsent(
+                            link.getPeer(), _ -> new DirectReceiver(local, importer, directSenders, link, dissemination::recordDirectEvents))
+                    .enqueuePack(direct.pack());
+            return 0;
+        }
         activeLinks.add(link);
         return link.handleMessage(connection, message);
     }
@@ -280,6 +297,7 @@ public final class RoomReplica {
         }
         outboundStreams.wakeStreams();
         packs.scheduleBuild();
+        directSenders.handleLogGrowth();
         timer.wakeAfterAppend();
         return refreshDue;
     }
@@ -294,6 +312,7 @@ public final class RoomReplica {
     }
 
     void discardLinks() {
+        directReceivers.values().forEach(DirectReceiver::discardPacks);
         // Withdraws the dial requests of a deleted room.
         dissemination.updateLinks(scheduler.getNow());
         List.copyOf(links.values()).forEach(RoomLink::discardLink);
@@ -310,6 +329,7 @@ public final class RoomReplica {
 
     private void handleSynced() {
         packs.scheduleBuild();
+        directSenders.handleLogGrowth();
         outboundStreams.wakeStreams();
     }
 

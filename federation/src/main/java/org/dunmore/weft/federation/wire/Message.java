@@ -114,6 +114,14 @@ public sealed interface Message {
     /** The sequence of the latest event of the origin whose key starts with the four bytes {@code keyPrefix}. */
     record ChainLength(int keyPrefix, int length) {}
 
+    /** The sender's latest events, as one encoded pack outside any stream. The receiver may drop it. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record DirectPack(RoomId roomId, byte[] pack) implements RoomMessage {
+        public static final String FEATURE = "direct-packs";
+        public static final int MAX_EVENTS = 512;
+        public static final int MAX_BYTES = 32_000;
+    }
+
     /** The members that the sender reaches other than through the receiver, as 32-bit name hashes. */
     record Presence(RoomId roomId, List<Integer> memberHashes) implements RoomMessage {
         public static final int MAX_MEMBERS = 8192;

@@ -117,6 +117,7 @@ public final class MessageCodec {
                         .writeList(
                                 m.chainLengths(),
                                 (chain, w) -> w.writeInt(chain.keyPrefix()).writeVarint(chain.length()));
+            case Message.DirectPack m -> writeHeader(150, m, out).writeSizedBytes(m.pack());
             case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
             case Unsubscribe m -> writeHeader(20, m, out);
@@ -311,6 +312,7 @@ public final class MessageCodec {
                                 Announce.MAX_CHAIN_LENGTHS,
                                 "chain count",
                                 r -> new ChainLength(r.readInt(), r.readVarint())));
+            case 150 -> new Message.DirectPack(RoomId.read(in), in.readSizedBytes(Message.DirectPack.MAX_BYTES, "pack length"));
             case 18 ->
                 new Presence(RoomId.read(in), in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
             case 19 -> readSubscribe(RoomId.read(in), in);

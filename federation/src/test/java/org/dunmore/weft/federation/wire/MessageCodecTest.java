@@ -79,6 +79,7 @@ class MessageCodecTest {
             new Link(room, LinkMode.EAGER),
             new Announce(room, List.of(id)),
             new Presence(room, List.of(-1, 7)),
+            new Message.DirectPack(room, bytes),
             new Backlog(room, 200_000),
             new Backlog(room, 200_000, true),
             new Subscribe(room, 5, true, "", heads, null, 0),

@@ -103,7 +103,7 @@ final class ForkFlood implements Attack {
     /** The node's own merge events stay private: as further forks they would use up the free ones. */
     @Override
     public boolean permitsOutbound(PeerConnection peer, Message message) {
-        return !(message instanceof PackChunk || message instanceof Announce);
+        return !(message instanceof PackChunk || message instanceof Message.DirectPack || message instanceof Announce);
     }
 
     private List<SignedEvent> takeNewForks(int count) {

@@ -53,7 +53,7 @@ final class Trickle implements Attack {
             default -> 0;
         };
         if (streamId == 0) {
-            return true;
+            return !(message instanceof Message.DirectPack);
         }
         PeerQueue queue = queues.computeIfAbsent(peer, _ -> new PeerQueue());
         if (queue.messages.size() == MAX_QUEUED_COUNT) {

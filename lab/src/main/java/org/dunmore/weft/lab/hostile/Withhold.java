@@ -8,6 +8,6 @@ import org.dunmore.weft.federation.wire.Message.PackChunk;
 final class Withhold implements Attack {
     @Override
     public boolean permitsOutbound(PeerConnection peer, Message message) {
-        return !(message instanceof PackChunk || message instanceof Announce);
+        return !(message instanceof PackChunk || message instanceof Message.DirectPack || message instanceof Announce);
     }
 }

@@ -58,6 +58,7 @@ public final class LinkAccounting {
                     recordChunk(new StreamKey(route, chunk.streamId()), source, chunk);
                 }
                 case Message.Relay(RelayMessage.Data _) -> route.attributePayload("relayed", frame.length);
+                case Message.DirectPack _ -> route.attributePayload("direct_packs", frame.length);
                 case Message.Media _ -> route.attributePayload("files", frame.length);
                 case Message.Mailbox _ -> route.attributePayload("mailbox", frame.length);
                 case Message.ServerLog _ -> route.attributePayload("server_log", frame.length);
