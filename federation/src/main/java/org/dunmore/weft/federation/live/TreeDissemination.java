@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.live;
 
+import org.dunmore.weft.core.graph.Origin;
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class TreeDissemination implements Dissemination {
     private final SiteContacts contacts;
     private final DirectDelivery directDelivery;
     private boolean stable;
+    private int lengthAtLastUpdate = Integer.MAX_VALUE;
 
     /** For each other site, the last child that delivered events which the accepted one had not. */
     private final List<Peer> provenChildren = new ArrayList<>();
@@ -76,6 +79,7 @@ public final class TreeDissemination implements Dissemination {
             replica.getLinks().forEach(link -> link.getState().setOwnMode(LinkMode.NONE));
             return directDelivery.updateTargets(now);
         }
+        reportIndirectEvents(now);
         topology.updateTopology(presence, now);
         directDelivery.detectFailure(now);
         long nextMillis = selector.updateSelection(now);
@@ -214,6 +218,19 @@ public final class TreeDissemination implements Dissemination {
     @Override
     public Map<String, Long> getUnreachableMembers() {
         return indirectPresence.getUnreachableMembers();
+    }
+
+    /** Tells each unreachable member's {@link Peer} whether its chain has grown since the last update. */
+    private void reportIndirectEvents(long now) {
+        for (Origin origin : replica.getRoom().getChains().getOrigins()) {
+            Peer peer = origin.getLatestBranch().getHeadPosition() < lengthAtLastUpdate
+                    ? null
+                    : peers.getDirectory().findPeer(origin.getCertificate().name());
+            if (peer != null) {
+                peer.recordOwnEvent(now);
+            }
+        }
+        lengthAtLastUpdate = replica.getRoom().getLength();
     }
 
     private void setLinkModes(long now) {

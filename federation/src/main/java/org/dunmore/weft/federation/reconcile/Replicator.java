@@ -184,15 +184,6 @@ public final class Replicator {
         replica.getLocalRoom().sendLimit().handleAppended();
         appendedReplicas.add(replica);
         lastAppendMillis = context.scheduler().getNow();
-        recordLastOrigin(room);
-    }
-
-    private void recordLastOrigin(Room room) {
-        Peer origin = peers.getDirectory()
-                .findPeer(room.getOrigin(room.getEvent(room.getLength() - 1)).getCertificate().name());
-        if (origin != null) {
-            origin.recordOwnEvent(lastAppendMillis);
-        }
     }
 
     private void removeReplica(Room room) {
