@@ -104,9 +104,9 @@ final class NeighborSelector {
         boolean healing = peers.isHealing();
         usable.sort(Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
-                .thenComparing(peer -> peer.isShared() && topology.getRanking().isAtCamp(peer))
                 .thenComparingInt(topology::getRankInSite)
                 .thenComparing(demotions::wasDemoted)
+                .thenComparing(peer -> peer.isShared() && topology.getRanking().isAtCamp(peer))
                 .thenComparingInt(this::getPathCost)
                 // In a heal, working links are not exchanged for equal ones, whose handshakes would delay the gaps.
                 .thenComparing(peer -> healing && !peer.isConnected()));
