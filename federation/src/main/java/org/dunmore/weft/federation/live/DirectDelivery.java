@@ -34,21 +34,22 @@ final class DirectDelivery {
     private final RoomTopology topology;
     private final PresenceMap presence;
     private final SiteMap sites;
-    private final boolean metered;
     private @Nullable EdgeFailure failure;
     private long lastDirectEventMillis = Scheduler.DISTANT_PAST;
 
-    DirectDelivery(RoomReplica replica, RoomTopology topology, PresenceMap presence, SiteMap sites, boolean metered) {
+    DirectDelivery(RoomReplica replica, RoomTopology topology, PresenceMap presence, SiteMap sites) {
         this.replica = replica;
         this.topology = topology;
         this.presence = presence;
         this.sites = sites;
-        this.metered = metered;
     }
 
+    /** Only the first pack of a series counts, or two sites would keep each other sending. */
     void recordDirectEvents(long now) {
-        lastDirectEventMillis = now;
-        replica.wakeNow();
+        if (now - lastDirectEventMillis > MAX_DURATION_MILLIS) {
+            lastDirectEventMillis = now;
+            replica.wakeNow();
+        }
     }
 
     /** Call it before the tree replaces its silent edges. */
@@ -117,6 +118,7 @@ final class DirectDelivery {
     }
 
     private boolean hasWideLink(Peer peer) {
-        return peer.isShared() && !metered && !peer.isMetered() && sites.getCapacityClass(peer) <= MAX_CAPACITY_CLASS;
+        // All paths of a camp share its uplink, so a second copy would lengthen the queue that made the edge late.
+        return !topology.crossesCampUplink(peer) && peer.isShared() && sites.getCapacityClass(peer) <= MAX_CAPACITY_CLASS;
     }
 }

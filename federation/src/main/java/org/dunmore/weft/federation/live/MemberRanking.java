@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.live;
 
+import java.util.stream.Stream;
 import java.util.stream.Collectors;
 import java.util.Set;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -41,9 +42,10 @@ public final class MemberRanking {
                 .thenComparing(Peer::getName);
         rankedMembers = members.stream().sorted(order).toList();
         rankedMembers.forEach(member -> indexes.put(member, indexes.size()));
-        campMembers = members.stream()
+        boolean hasLargerSite = siteSizes.values().stream().anyMatch(size -> size > MAX_CAMP_SIZE);
+        campMembers = Stream.concat(Stream.of(self), members.stream())
                 .filter(member -> member.isMetered()
-                        || siteSizes.getOrDefault(member.getSiteLabel(), Integer.MAX_VALUE) <= MAX_CAMP_SIZE)
+                        || (hasLargerSite && siteSizes.getOrDefault(member.getSiteLabel(), Integer.MAX_VALUE) <= MAX_CAMP_SIZE))
                 .collect(Collectors.toUnmodifiableSet());
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
     }

@@ -28,6 +28,7 @@ final class ParentSelector {
     private static final long MAX_PACK_INTERVAL_MILLIS = 60_000;
 
     private final String serverName;
+    private final PeerManager peers;
     private final DialRequests dials;
     private final RoomReplica replica;
     private final RoomTopology topology;
@@ -57,6 +58,7 @@ final class ParentSelector {
             RoomTopology topology,
             Demotions demotions) {
         this.serverName = serverName;
+        this.peers = peers;
         this.dials = dials;
         this.replica = replica;
         this.topology = topology;
@@ -168,6 +170,11 @@ final class ParentSelector {
      * gap counts only if packs have arrived, because a lost parent cannot end its report.
      */
     private boolean mayReplaceSilentParent(long now) {
+        Peer edgePeer = parent != null ? parent : selector.getNeighbors().stream().findFirst().orElse(null);
+        if (edgePeer != null && topology.crossesCampUplink(edgePeer) && peers.isHealing()) {
+            // A heal fills that uplink, and any other parent is behind the same queue.
+            return false;
+        }
         return !replica.isGapReported() || now - replica.getLastBulkMillis() > MAX_PACK_INTERVAL_MILLIS;
     }
 

@@ -100,6 +100,11 @@ final class RoomTopology {
         return ranksInSite.getOrDefault(peer, 0);
     }
 
+    /** Returns whether the path to {@code peer} crosses the uplink of a camp. */
+    boolean crossesCampUplink(Peer peer) {
+        return peer.isShared() && (ranking.isAtCamp(self) || ranking.isAtCamp(peer));
+    }
+
     boolean isLargeRoom() {
         return members.size() >= LARGE_ROOM_SIZE;
     }

@@ -67,7 +67,7 @@ public final class TreeDissemination implements Dissemination {
         bridgeFinder = new BridgeFinder(context.scheduler(), peers.getPlanner(), dials, replica, presence);
         healCheck = new HealCheck(replica, dials, topology, demotions, selector, metered);
         contacts = new SiteContacts(dials);
-        directDelivery = new DirectDelivery(replica, topology, presence, peers.getSites(), metered);
+        directDelivery = new DirectDelivery(replica, topology, presence, peers.getSites());
     }
 
     @Override

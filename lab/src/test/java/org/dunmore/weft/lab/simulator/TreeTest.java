@@ -60,6 +60,19 @@ class TreeTest {
                 .isLessThan(2000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8})
+    void campTakesItsParentAtTheHubAlthoughAnotherCampIsNearer(int extraHubServerCount) {
+        TreeFixture fixture = new TreeFixture("abc" + "a".repeat(extraHubServerCount))
+                .addLink("ab", 1_000_000, 600)
+                .addLink("ac", 1_000_000, 600)
+                .addLink("bc", 1_000_000, 40)
+                .startServers();
+
+        assertThat(fixture.getParents(fixture.createRankedRoom(0, 1, 2)))
+                .containsEntry(2, extraHubServerCount > 0 ? 0 : 1);
+    }
+
     @Test
     void largestSiteHasTheRootOfEveryRoom() {
         TreeFixture fixture = createPair("b" + "a".repeat(8));
