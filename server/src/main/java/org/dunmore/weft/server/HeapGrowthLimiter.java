@@ -17,6 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 final class HeapGrowthLimiter {
     private static final int MAX_CHECK_INTERVAL_MILLIS = 100;
+    private static final int IDLE_CHECK_INTERVAL_MILLIS = 2000;
     private static final String RESIDENT_FIELD = "VmRSS:";
 
     private HeapGrowthLimiter() {}
@@ -31,12 +32,14 @@ final class HeapGrowthLimiter {
         ReferenceQueue<Object> queue = new ReferenceQueue<>();
         CollectionPolicy policy =
                 new CollectionPolicy(runtime.totalMemory(), HeapGrowthLimiter::readResidentBytes, System.nanoTime());
+        long lastUsedBytes = 0;
+        boolean idle = false;
         try {
             while (true) {
                 // The next collection clears this reference, unless it promotes it first; the timeout covers that.
                 WeakReference<Object> sentinel = new WeakReference<>(new Object(), queue);
                 try {
-                    queue.remove(MAX_CHECK_INTERVAL_MILLIS);
+                    queue.remove(idle ? IDLE_CHECK_INTERVAL_MILLIS : MAX_CHECK_INTERVAL_MILLIS);
                 } finally {
                     Reference.reachabilityFence(sentinel);
                 }
@@ -44,7 +47,10 @@ final class HeapGrowthLimiter {
                 if (catchingUp.getAsBoolean()) {
                     policy.recordCatchUp(startNanos);
                 }
-                if (policy.isCollectionDue(runtime.totalMemory(), getUsedBytes(runtime), startNanos)) {
+                long usedBytes = getUsedBytes(runtime);
+                idle = usedBytes == lastUsedBytes;
+                lastUsedBytes = usedBytes;
+                if (policy.isCollectionDue(runtime.totalMemory(), usedBytes, startNanos)) {
                     System.gc();
                     policy.recordCollection(
                             runtime.totalMemory(), getUsedBytes(runtime), startNanos, System.nanoTime());

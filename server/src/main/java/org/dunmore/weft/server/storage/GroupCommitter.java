@@ -55,6 +55,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
     private long commitNanos;
     private @Nullable Commit runningCommit;
     private boolean checkScheduled;
+    private boolean tickScheduled;
     private boolean storageAvailable;
     private @Nullable RuntimeException failure;
 
@@ -79,7 +80,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
             }
         });
         storageAvailable = database.getFreeBytes() >= RESERVE_BYTES;
-        var _ = eventLoop.scheduleWithFixedDelay(this::runTick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = eventLoop.scheduleWithFixedDelay(this::checkFreeSpace, 1, 1, TimeUnit.SECONDS);
     }
 
     public KeyValueStore getStore() {
@@ -150,6 +151,7 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
         if (pendingBytes >= EAGER_BATCH_BYTES) {
             scheduleCheck();
         }
+        scheduleTick();
         listener.onWritten();
     }
 
@@ -169,15 +171,29 @@ public final class GroupCommitter implements CommitGate, AutoCloseable {
         }
     }
 
+    private void scheduleTick() {
+        if (!tickScheduled && !eventLoop.isShuttingDown()) {
+            tickScheduled = true;
+            var _ = eventLoop.schedule(this::runTick, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
     private void runTick() {
+        tickScheduled = false;
+        checkFreeSpace();
+        if (pendingBytes > 0 && runningCommit == null) {
+            startCommit();
+        } else if (pendingBytes > 0) {
+            scheduleTick();
+        }
+    }
+
+    private void checkFreeSpace() {
 
         boolean available = database.getFreeBytes() >= (storageAvailable ? RESERVE_BYTES : RESUME_BYTES);
         if (available != storageAvailable) {
             storageAvailable = available;
             listener.onAvailabilityChanged(available);
-        }
-        if (pendingBytes > 0) {
-            startCommit();
         }
     }
 

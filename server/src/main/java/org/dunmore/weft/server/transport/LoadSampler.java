@@ -15,6 +15,10 @@ public final class LoadSampler {
     private static final Logger LOG = LoggerFactory.getLogger(LoadSampler.class);
     private static final int PERIOD_MILLIS = 250;
 
+    // Below this share of a core, the next sample follows after a number of polls, so that it causes no wake-up.
+    private static final double IDLE_RUN_SHARE = 0.02;
+    private static final int IDLE_POLL_COUNT = 32;
+
     /** Starts with the nanoseconds that the thread has run, and those that it has waited for a core. */
     static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
 
@@ -43,7 +47,8 @@ public final class LoadSampler {
     }
 
     private void scheduleSample(Sample previous) {
-        var _ = eventLoop.schedule(() -> recordSample(previous), PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        long delayNanos = previous.timeNanos + TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS) - System.nanoTime();
+        var _ = eventLoop.schedule(() -> recordSample(previous), delayNanos, TimeUnit.NANOSECONDS);
     }
 
     private void recordSample(Sample previous) {
@@ -51,11 +56,15 @@ public final class LoadSampler {
         try {
             sample = readSample();
             double periodNanos = (double) (sample.timeNanos - previous.timeNanos);
-            interval.recordSample(
-                    (sample.runNanos - previous.runNanos) / periodNanos,
-                    (sample.waitNanos - previous.waitNanos) / periodNanos,
-                    catchingUp.getAsBoolean());
+            double runShare = (sample.runNanos - previous.runNanos) / periodNanos;
+            boolean isCatchingUp = catchingUp.getAsBoolean();
+            interval.recordSample(runShare, (sample.waitNanos - previous.waitNanos) / periodNanos, isCatchingUp);
             sendIntervalListener.accept(interval.getSendIntervalMillis());
+            if (runShare < IDLE_RUN_SHARE && !isCatchingUp && interval.getNanos() == 0) {
+                Sample idleSample = sample;
+                interval.runAfterPolls(IDLE_POLL_COUNT, () -> scheduleSample(idleSample));
+                return;
+            }
         } catch (IOException e) {
             // The process has no free file descriptor. The next sample covers this period too.
         }

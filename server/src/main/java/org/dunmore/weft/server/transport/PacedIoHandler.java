@@ -27,6 +27,7 @@ final class PacedIoHandler implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
+        interval.recordPoll();
         if (getRemainingNanos() > 0 && context.canBlock()) {
             LockSupport.parkNanos(getRemainingNanos());
         }

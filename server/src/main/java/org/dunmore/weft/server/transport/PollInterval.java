@@ -56,6 +56,20 @@ public final class PollInterval {
     private long busyResponseMillis;
     private long nanos;
     private long clientNanos;
+    private Runnable activityListener = () -> {};
+    private int remainingPollCount;
+
+    /** Runs {@code listener} once, after {@code pollCount} further iterations of the event loop. */
+    void runAfterPolls(int pollCount, Runnable listener) {
+        remainingPollCount = pollCount;
+        activityListener = listener;
+    }
+
+    void recordPoll() {
+        if (remainingPollCount > 0 && --remainingPollCount == 0) {
+            activityListener.run();
+        }
+    }
 
     public long getNanos() {
         return nanos;

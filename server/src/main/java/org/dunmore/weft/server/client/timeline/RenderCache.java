@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.timeline;
 
+import java.util.function.Consumer;
 import java.util.BitSet;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.view.RoomView;
@@ -21,7 +22,9 @@ final class RenderCache {
     private static final int EVENT_OVERHEAD_BYTES = 192;
 
     private final int maxBytes;
+    private final Consumer<RenderCache> firstEntryListener;
     private SizedCache<Entry> entries;
+    private boolean hasEntries;
 
     /** A chunk grows, and {@link SizedCache} needs the size at which it was added. */
     private record Entry(Chunk chunk, int byteCount) {}
@@ -38,12 +41,15 @@ final class RenderCache {
         }
     }
 
-    RenderCache(int maxBytes) {
+    /** {@code firstEntryListener} runs whenever a new or cleared cache gets an entry. */
+    RenderCache(int maxBytes, Consumer<RenderCache> firstEntryListener) {
+        this.firstEntryListener = firstEntryListener;
         this.maxBytes = maxBytes;
         entries = new SizedCache<>(maxBytes, Entry::byteCount);
     }
 
     void clear() {
+        hasEntries = false;
         entries = new SizedCache<>(maxBytes, Entry::byteCount);
     }
 
@@ -75,5 +81,9 @@ final class RenderCache {
 
     private void storeChunk(RoomView view, int position, Chunk chunk) {
         entries.put(view.getRoom().getNumber(), position / CHUNK_LENGTH, new Entry(chunk, chunk.byteCount));
+        if (!hasEntries) {
+            hasEntries = true;
+            firstEntryListener.accept(this);
+        }
     }
 }

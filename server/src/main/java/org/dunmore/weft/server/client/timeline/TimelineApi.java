@@ -45,8 +45,10 @@ public final class TimelineApi {
                 views,
                 registry,
                 userData,
-                new RenderCache(RenderCache.HISTORY_BYTES),
-                new RenderCache(RenderCache.PAGE_BYTES),
+                new RenderCache(RenderCache.HISTORY_BYTES, _ -> {}),
+                new RenderCache(RenderCache.PAGE_BYTES, cache -> {
+ var _ = context.eventLoop().schedule(cache::clear, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
+}),
                 new ChunkCache(),
                 new PageSizes(context.time()),
                 new RoomSummaries(),
@@ -59,9 +61,6 @@ public final class TimelineApi {
                 room -> batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
         sync = new SyncEndpoint(services, batcher, context.time());
 
-        var _ = context.eventLoop()
-                .scheduleWithFixedDelay(
-                        services.pageCache()::clear, PAGE_CACHE_MILLIS, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
         AutoSealer.startPolling(context, services.views());
         RevocationRepairer.startRepairs(context, views);
         BackgroundIndexer.startIndexing(context, services);
