@@ -13,8 +13,8 @@ import org.dunmore.weft.federation.reconcile.LinkState;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.DirectPack;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,8 +80,7 @@ final class DirectDelivery {
         List<LinkState> targets = replica.getLinks().stream()
                 .map(RoomLink::getState)
                 .filter(link -> isEligible(link, now)
-                        && (isSilent(current.peer)
-                                || presence.getAbsences().containsKey(link.getPeer())))
+                        && (isSilent(current.peer) || presence.getAbsences().containsKey(link.getPeer())))
                 .sorted(Comparator.comparingInt(link -> topology.getRanking().getIndex(link.getPeer())))
                 .filter(link -> coveredSites.add(link.getPeer().getSite()))
                 .toList();
@@ -119,6 +118,8 @@ final class DirectDelivery {
 
     private boolean hasWideLink(Peer peer) {
         // All paths of a camp share its uplink, so a second copy would lengthen the queue that made the edge late.
-        return !topology.crossesCampUplink(peer) && peer.isShared() && sites.getCapacityClass(peer) <= MAX_CAPACITY_CLASS;
+        return !topology.crossesCampUplink(peer)
+                && peer.isShared()
+                && sites.getCapacityClass(peer) <= MAX_CAPACITY_CLASS;
     }
 }

@@ -1,8 +1,5 @@
 package org.dunmore.weft.federation.live;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,8 +7,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Peer;
 
@@ -45,7 +45,8 @@ public final class MemberRanking {
         boolean hasLargerSite = siteSizes.values().stream().anyMatch(size -> size > MAX_CAMP_SIZE);
         campMembers = Stream.concat(Stream.of(self), members.stream())
                 .filter(member -> member.isMetered()
-                        || (hasLargerSite && siteSizes.getOrDefault(member.getSiteLabel(), Integer.MAX_VALUE) <= MAX_CAMP_SIZE))
+                        || (hasLargerSite
+                                && siteSizes.getOrDefault(member.getSiteLabel(), Integer.MAX_VALUE) <= MAX_CAMP_SIZE))
                 .collect(Collectors.toUnmodifiableSet());
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
     }

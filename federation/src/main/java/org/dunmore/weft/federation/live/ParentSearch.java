@@ -122,7 +122,7 @@ final class ParentSearch {
     Peer findSuccessor(Peer silentParent, long now) {
         startMillis = Math.min(startMillis, now);
         boolean farAllowed = !selector.mayHaveLocalCandidate()
- || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS);
+                || (topology.mayLinkToOtherSites() && now - startMillis >= POLL_MILLIS);
         List<Peer> options = Stream.concat(
                         topology.getCandidates().stream().filter(peer -> peer.getDistanceClass() == 0),
                         selector.getUsableCandidates().stream()

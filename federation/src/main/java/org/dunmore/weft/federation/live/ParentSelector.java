@@ -94,8 +94,7 @@ final class ParentSelector {
         selector.requestLazyLinks(parent);
         if (parent == null
                 ? !topology.getCandidates().isEmpty()
-                : isParentSilent(now)
-                        || (isUnconfirmed(parent) && mayReplaceSilentParent(now))) {
+                : isParentSilent(now) || (isUnconfirmed(parent) && mayReplaceSilentParent(now))) {
             return search.getNextPollMillis(now);
         }
         search.endSearch();
@@ -170,7 +169,9 @@ final class ParentSelector {
      * gap counts only if packs have arrived, because a lost parent cannot end its report.
      */
     private boolean mayReplaceSilentParent(long now) {
-        Peer edgePeer = parent != null ? parent : selector.getNeighbors().stream().findFirst().orElse(null);
+        Peer edgePeer = parent != null
+                ? parent
+                : selector.getNeighbors().stream().findFirst().orElse(null);
         if (edgePeer != null && topology.crossesCampUplink(edgePeer) && peers.isHealing()) {
             // A heal fills that uplink, and any other parent is behind the same queue.
             return false;
@@ -184,7 +185,8 @@ final class ParentSelector {
                 .filter(peer -> peer.isConnected()
                         && !peer.getSite().equals(current.getSite())
                         && !demotions.isDemoted(peer, now)
-                        && (topology.getRanking().isAtCamp(current) || !topology.getRanking().isAtCamp(peer))
+                        && (topology.getRanking().isAtCamp(current)
+                                || !topology.getRanking().isAtCamp(peer))
                         && topology.getRankInSite(peer) == 0)
                 .findFirst()
                 .orElse(null);
@@ -226,7 +228,7 @@ final class ParentSelector {
                 : preferred.equals(lastSilentParent) ? Failure.SILENT : Failure.NONE;
         MemberRanking ranking = topology.getRanking();
         boolean hasBetterPath = (current.isShared() && ranking.isAtCamp(current) && !ranking.isAtCamp(preferred))
- || selector.getPathCost(preferred) < selector.getPathCost(current)
+                || selector.getPathCost(preferred) < selector.getPathCost(current)
                 || topology.getRankInSite(preferred) < topology.getRankInSite(current);
         return switch (ParentExchange.decideExchange(
                 current.isShared(), preferred.isShared(), failure, hasBetterPath)) {

@@ -1,13 +1,12 @@
 package org.dunmore.weft.federation.live;
 
-import org.dunmore.weft.core.graph.Origin;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.Dissemination;
@@ -107,7 +106,8 @@ public final class TreeDissemination implements Dissemination {
                 && replica.getMembers().stream()
                         .noneMatch(member -> member.isUnreachable() || demotions.isDemoted(member, now))
                 && replica.getLinks().stream()
-                        .allMatch(link -> link.getState().isEager() == link.getState().isTreeEdge());
+                        .allMatch(link ->
+                                link.getState().isEager() == link.getState().isTreeEdge());
         return Math.min(nextMillis, directDelivery.updateTargets(now));
     }
 

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.reconcile;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.graph.LogRange;
@@ -24,7 +25,8 @@ final class DirectReceiver implements Connection.StreamWorker, PackSource {
     private final ArrayDeque<byte[]> packs = new ArrayDeque<>(1);
     private @Nullable PackImport currentImport;
 
-    DirectReceiver(LocalRoom local, RoomImporter importer, DirectSenders senders, RoomLink link, Runnable newEventListener) {
+    DirectReceiver(
+            LocalRoom local, RoomImporter importer, DirectSenders senders, RoomLink link, Runnable newEventListener) {
         this.newEventListener = newEventListener;
         this.local = local;
         this.importer = importer;

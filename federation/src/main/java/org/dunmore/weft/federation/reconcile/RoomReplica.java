@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.reconcile;
 
-import org.dunmore.weft.federation.wire.Message.DirectPack;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -9,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.graph.Room;
@@ -21,6 +20,7 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message.DirectPack;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -280,7 +280,9 @@ public final class RoomReplica {
         if (message instanceof DirectPack direct) {
             directReceivers
                     .computeIfAbsent(
-                            link.getPeer(), _ -> new DirectReceiver(local, importer, directSenders, link, dissemination::recordDirectEvents))
+                            link.getPeer(),
+                            _ -> new DirectReceiver(
+                                    local, importer, directSenders, link, dissemination::recordDirectEvents))
                     .enqueuePack(direct.pack());
             return 0;
         }

@@ -312,7 +312,8 @@ public final class MessageCodec {
                                 Announce.MAX_CHAIN_LENGTHS,
                                 "chain count",
                                 r -> new ChainLength(r.readInt(), r.readVarint())));
-            case 150 -> new Message.DirectPack(RoomId.read(in), in.readSizedBytes(Message.DirectPack.MAX_BYTES, "pack length"));
+            case 150 ->
+                new Message.DirectPack(RoomId.read(in), in.readSizedBytes(Message.DirectPack.MAX_BYTES, "pack length"));
             case 18 ->
                 new Presence(RoomId.read(in), in.readList(Presence.MAX_MEMBERS, "member count", ByteReader::readInt));
             case 19 -> readSubscribe(RoomId.read(in), in);

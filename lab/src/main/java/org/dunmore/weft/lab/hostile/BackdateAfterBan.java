@@ -75,7 +75,10 @@ final class BackdateAfterBan implements Attack {
     @Override
     public boolean permitsOutbound(PeerConnection peer, Message message) {
         return !(message instanceof Receipt
-                || (branchEnd != null && (message instanceof PackChunk || message instanceof Message.DirectPack || message instanceof Announce)));
+                || (branchEnd != null
+                        && (message instanceof PackChunk
+                                || message instanceof Message.DirectPack
+                                || message instanceof Announce)));
     }
 
     private void findModeratedUser() {

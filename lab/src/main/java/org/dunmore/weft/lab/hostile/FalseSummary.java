@@ -59,6 +59,9 @@ final class FalseSummary implements Attack {
             peer.sendMessage(new Heads(heads.roomId(), context.drawHeads(originCount, CLAIMED_BACKLOG_COUNT, false)));
             return false;
         }
-        return !(message instanceof PackChunk || message instanceof Message.DirectPack || message instanceof StreamStatus || message instanceof Announce);
+        return !(message instanceof PackChunk
+                || message instanceof Message.DirectPack
+                || message instanceof StreamStatus
+                || message instanceof Announce);
     }
 }

@@ -61,7 +61,8 @@ final class ReadRightsChecker {
                         .add(announce.tips());
             case Message.StreamStatus status -> expander.endBacklog(new StreamKey(source, target, status.streamId()));
             case Message.PackChunk chunk -> checkChunk(new StreamKey(source, target, chunk.streamId()), chunk);
-            case Message.DirectPack direct when source.isHonest() -> {
+            case Message.DirectPack direct
+            when source.isHonest() -> {
                 Room room = source.getRoom(direct.roomId());
                 if (!new RemovalRule(source, room, target.getName())
                         .findAdmittingServers(room.getCurrentState())

@@ -1,16 +1,16 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.federation.wire.MessageCodec;
-import org.dunmore.weft.federation.wire.Message;
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,14 +51,15 @@ class CutDeliveryTest {
         for (int millis = 0; millis < 20_000; millis += 10) {
             if (millis % intervalMillis == 0) {
                 int senderIndex = millis / intervalMillis % 5;
-                CompletableFuture<EventId> eventId = simulation.getUser(senderIndex).sendMessage(roomId);
+                CompletableFuture<EventId> eventId =
+                        simulation.getUser(senderIndex).sendMessage(roomId);
                 if (senderIndex > 0) {
                     deliveries.add(new PendingDelivery(eventId, simulation.getServer(5 - senderIndex), millis));
                 }
             }
             simulation.runFor(10);
-            deliveries.removeIf(
-                    delivery -> delivery.eventId.isDone() && delivery.receiver.hasEvent(roomId, delivery.eventId.join()));
+            deliveries.removeIf(delivery ->
+                    delivery.eventId.isDone() && delivery.receiver.hasEvent(roomId, delivery.eventId.join()));
             if (!deliveries.isEmpty()) {
                 maxDeliveryMillis = Math.max(maxDeliveryMillis, millis - deliveries.getFirst().startMillis);
             }

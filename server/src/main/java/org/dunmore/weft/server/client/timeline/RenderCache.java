@@ -1,7 +1,7 @@
 package org.dunmore.weft.server.client.timeline;
 
-import java.util.function.Consumer;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;

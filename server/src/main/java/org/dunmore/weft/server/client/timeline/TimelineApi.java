@@ -47,8 +47,8 @@ public final class TimelineApi {
                 userData,
                 new RenderCache(RenderCache.HISTORY_BYTES, _ -> {}),
                 new RenderCache(RenderCache.PAGE_BYTES, cache -> {
- var _ = context.eventLoop().schedule(cache::clear, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
-}),
+                    var _ = context.eventLoop().schedule(cache::clear, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
+                }),
                 new ChunkCache(),
                 new PageSizes(context.time()),
                 new RoomSummaries(),
