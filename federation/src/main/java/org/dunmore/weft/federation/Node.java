@@ -2,6 +2,7 @@ package org.dunmore.weft.federation;
 
 import static java.util.Objects.requireNonNull;
 
+import org.dunmore.weft.federation.compression.BatchingProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -363,6 +364,11 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public List<Effect> drainEffects() {
         return scheduler.drainEffects();
+    }
+
+    /** Returns {@code protocol}, which is this node or its decorator, above the layer that codes batches. */
+    public BatchingProtocol addBatching(Protocol protocol) {
+        return new BatchingProtocol(protocol, peers::findConnection);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation;
 
+import org.dunmore.weft.federation.compression.BatchCodec;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.wire.LogMessage;
@@ -27,6 +28,7 @@ public interface Protocol {
             Message.DirectPack.FEATURE,
             LogMessage.FEATURE,
             MailboxMessage.FEATURE,
+            BatchCodec.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,

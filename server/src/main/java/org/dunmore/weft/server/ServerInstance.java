@@ -172,7 +172,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         ProtocolDriver newDriver = new ProtocolDriver(
                 node.getRelays()
                         .addTunnels(
-                                decorator.decorateNode(node, setup),
+                                node.addBatching(decorator.decorateNode(node, setup)),
                                 (client, _, listener) -> new EmbeddedTlsSession(tls, client, listener)),
                 eventLoop,
                 tls,

@@ -105,6 +105,7 @@ public final class Connection {
     private boolean open = true;
     private boolean reading = true;
     private long overheadAllowance;
+    private Set<String> assumedFeatures = Set.of();
     private int queuedBytes;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long busyEndMillis = Scheduler.DISTANT_PAST;
@@ -192,6 +193,24 @@ public final class Connection {
     /** Returns whether the peer has named the optional protocol feature {@code name}. */
     public boolean hasFeature(String name) {
         return features != null && features.contains(name);
+    }
+
+    /** Like {@link #hasFeature}, but uses the features of the previous connection until this one's arrive. */
+    public boolean assumeFeature(String name) {
+        if (features == null && peer.lastFeatures.contains(name)) {
+            assumedFeatures = peer.lastFeatures;
+            return true;
+        }
+        return hasFeature(name);
+    }
+
+    /** Records the peer's features. If it has lost an assumed one, it has skipped messages, so the connection closes. */
+    void setFeatures(Set<String> names) {
+        features = names;
+        peer.lastFeatures = names;
+        if (!names.containsAll(assumedFeatures)) {
+            close(false, "peer has fewer features than on its previous connection");
+        }
     }
 
     /** Returns whether the peer's features have arrived, and do not include {@code name}. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** Holds the connections of one node, at most one for each peer, and routes their input (docs/connections.md). */
 public final class PeerManager {
     private static final Logger LOG = LoggerFactory.getLogger(PeerManager.class);
+
+    /** All peers of this release share this instance. */
+    private static final Set<String> OWN_FEATURES = Set.copyOf(Protocol.FEATURES);
 
     /** The cost of a message that needs no look-up. */
     private static final int MESSAGE_COST = 10;
@@ -194,6 +198,10 @@ public final class PeerManager {
         }
     }
 
+    public @Nullable Connection findConnection(long connectionId) {
+        return connections.get(connectionId);
+    }
+
     public void handlePartialFrame(long connectionId) {
         Connection connection = connections.get(connectionId);
         if (connection != null) {
@@ -284,7 +292,7 @@ public final class PeerManager {
             sendHello(connection);
         }
         boolean isFirstHello = !connection.hasReceivedHello();
-        connection.features = Set.copyOf(hello.features());
+        connection.setFeatures(hello.features().equals(Protocol.FEATURES) ? OWN_FEATURES : Set.copyOf(hello.features()));
         connection.getPeer().reportedSiteName = hello.siteName();
         connection.getPeer().releaseKnown = true;
         List<RoomVersion> missingVersions = RoomVersionFeatures.listMissingVersions(hello.features());

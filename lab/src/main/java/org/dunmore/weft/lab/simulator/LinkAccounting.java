@@ -46,7 +46,19 @@ public final class LinkAccounting {
                         serversByKey.put(server.getIdentity().certificate().key(), server));
     }
 
-    void recordFrame(Route route, SimulatedServer source, byte[] frame) {
+    /** Divides {@code wireBytes} among {@code frames}, one or a whole batch, in proportion to their lengths. */
+    void recordFrames(Route route, SimulatedServer source, List<byte[]> frames, int wireBytes) {
+        long remainingLength = frames.stream().mapToLong(frame -> frame.length).sum();
+        long remainingBytes = wireBytes;
+        for (byte[] frame : frames) {
+            long byteCount = remainingBytes * frame.length / Math.max(1, remainingLength);
+            remainingBytes -= byteCount;
+            remainingLength -= frame.length;
+            recordFrame(route, source, frame, byteCount);
+        }
+    }
+
+    private void recordFrame(Route route, SimulatedServer source, byte[] frame, long wireBytes) {
         List<LinkUsage> usages = route.listUsages();
         if (usages.isEmpty()) {
             return;
@@ -64,7 +76,7 @@ public final class LinkAccounting {
                 case Message.ServerLog _ -> route.attributePayload("server_log", frame.length);
                 case Message message ->
                     usages.forEach(
-                            usage -> usage.attributeControl(message.getClass().getSimpleName(), frame.length));
+                            usage -> usage.attributeControl(message.getClass().getSimpleName(), wireBytes));
             }
         } catch (MalformedDataException _) {
             // The bytes of a hostile server's invalid frame or pack stay unfinished.

@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.federation.compression.BatchingProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -138,7 +139,9 @@ public final class ServerProcess implements TimeSource {
     }
 
     void start(Protocol wrappedProtocol) {
-        protocol = node.getRelays().addTunnels(wrappedProtocol, this::createTlsSession);
+        BatchingProtocol batching = node.addBatching(wrappedProtocol);
+        batching.setBatchListener(simulation.getNetwork()::recordBatch);
+        protocol = node.getRelays().addTunnels(batching, this::createTlsSession);
         runTask(() -> {});
         pollSealPolicy(new AutoSealPolicy(node.getRooms(), views, node::createProbe));
     }

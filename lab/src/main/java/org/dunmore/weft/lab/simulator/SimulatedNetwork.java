@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import java.util.WeakHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,6 +22,10 @@ public final class SimulatedNetwork {
     private final List<List<Route>> routes = new ArrayList<>();
     private final List<SimulatedLink> interfaces = new ArrayList<>();
     private final Map<String, SimulatedServer> serversByAddress = new LinkedHashMap<>();
+
+    /** The keys are the arrays of the batches in transit, by identity. */
+    private final Map<Object, List<byte[]>> framesByBatch = new WeakHashMap<>();
+
     private @Nullable LinkAccounting accounting;
 
     SimulatedNetwork(EventQueue queue, RandomGenerator random) {
@@ -133,9 +138,18 @@ public final class SimulatedNetwork {
         accounting = value;
     }
 
+    void recordBatch(byte[] batch, List<byte[]> frames) {
+        framesByBatch.put(batch, frames);
+    }
+
+    /** Returns the frames in a batch of {@link #recordBatch}, or else {@code frame} alone. */
+    List<byte[]> splitBatch(byte[] frame) {
+        return framesByBatch.getOrDefault(frame, List.of(frame));
+    }
+
     void recordDelivery(SimulatedServer source, SimulatedServer target, byte[] frame) {
         if (accounting != null) {
-            accounting.recordFrame(getRoute(source, target), source, frame);
+            accounting.recordFrames(getRoute(source, target), source, splitBatch(frame), frame.length);
         }
     }
 

@@ -254,8 +254,10 @@ public final class Simulation {
     }
 
     void notifyFrameSent(SimulatedServer source, SimulatedServer target, byte[] frame) {
-        for (FrameListener listener : frameListeners) {
-            listener.onFrame(source, target, frame);
+        for (byte[] message : getNetwork().splitBatch(frame)) {
+            for (FrameListener listener : frameListeners) {
+                listener.onFrame(source, target, message);
+            }
         }
     }
 
