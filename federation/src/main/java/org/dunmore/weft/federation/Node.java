@@ -2,7 +2,6 @@ package org.dunmore.weft.federation;
 
 import static java.util.Objects.requireNonNull;
 
-import org.dunmore.weft.federation.compression.BatchingProtocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,7 @@ import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.bundle.Bundles;
 import org.dunmore.weft.federation.catchup.SourceStatus;
+import org.dunmore.weft.federation.compression.BatchingProtocol;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.erasure.ForgottenRoomDeleter;
 import org.dunmore.weft.federation.gateway.HolderCounter;

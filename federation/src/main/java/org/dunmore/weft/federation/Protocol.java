@@ -1,8 +1,9 @@
 package org.dunmore.weft.federation;
 
-import org.dunmore.weft.federation.compression.BatchCodec;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.compression.BatchCodec;
+import org.dunmore.weft.federation.compression.IdShortener;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -29,6 +30,7 @@ public interface Protocol {
             LogMessage.FEATURE,
             MailboxMessage.FEATURE,
             BatchCodec.FEATURE,
+            IdShortener.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,

@@ -9,6 +9,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.PagedIntArray;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.ShortIds;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class IdIndex {
     /** How much of an ID the log confirms. */
     private enum Match {
         WHOLE_ID,
+        REFERENCE,
         PREFIX,
         UNCONFIRMED
     }
@@ -122,6 +124,16 @@ final class IdIndex {
         EventId paddedId = new EventId(prefix << (Long.SIZE - EventId.PREFIX_BITS), 0, 0, 0);
         int position = findRecentPosition(paddedId, Match.PREFIX);
         return position >= 0 ? position : findOlderPosition(paddedId, Match.PREFIX);
+    }
+
+    /** Returns the position of an event that {@code reference} {@linkplain ShortIds#matchesId matches}, or -1. */
+    int resolveReference(EventId reference) {
+        int position = resolveRecentReference(reference);
+        return position >= 0 ? position : findOlderPosition(reference, Match.REFERENCE);
+    }
+
+    int resolveRecentReference(EventId reference) {
+        return findRecentPosition(reference, Match.REFERENCE);
     }
 
     /** Returns the position of {@code id} if it is among the newest events, else -1, without a scan of the store. */
@@ -319,6 +331,9 @@ final class IdIndex {
             return true;
         }
         EventId storedId = log.getEvent(position).getId();
+        if (match == Match.REFERENCE) {
+            return ShortIds.matchesId(id, storedId);
+        }
         return match == Match.WHOLE_ID ? storedId.equals(id) : storedId.getPrefix() == id.getPrefix();
     }
 

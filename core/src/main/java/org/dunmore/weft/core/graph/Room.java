@@ -176,6 +176,16 @@ public final class Room {
         return idIndex.findRecentPosition(eventId);
     }
 
+    /** Like {@link #findPosition(EventId)}, for a peer's tip or head, which may be a short ID. */
+    public int resolveReference(EventId reference) {
+        return idIndex.resolveReference(reference);
+    }
+
+    /** Like {@link #findRecentPosition}, for a peer's tip or head, which may be a short ID. */
+    public int resolveRecentReference(EventId reference) {
+        return idIndex.resolveRecentReference(reference);
+    }
+
     /** Returns the position of any event whose {@link EventId#getPrefix()} is {@code idPrefix}, or -1. */
     public int findPositionByPrefix(long idPrefix) {
         return idIndex.findPositionByPrefix(idPrefix);

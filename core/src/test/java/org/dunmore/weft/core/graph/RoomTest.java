@@ -11,12 +11,34 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.event.ShortIds;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
 
 class RoomTest {
     private final TestServer west = new TestServer("west.test");
     private final RoomId roomId = west.createPublicRoom();
+
+    @Test
+    void resolvesAShortIdOnlyAsAReferenceAndOnlyWithItsCheck() {
+        for (int index = 0; index < IdIndex.GENERATION_SIZE; index++) {
+            west.send(roomId, "message");
+        }
+        west.restartServer(west.store);
+        Room room = west.getRoom(roomId);
+        for (int position : new int[] {5, room.getLength() - 1}) {
+            EventId id = room.getEvent(position).getId();
+            EventId idWithSamePrefix = new EventId(id.getLeadingWord(), 1, 2, 3);
+
+            assertThat(room.resolveReference(id)).isEqualTo(position);
+            assertThat(room.resolveReference(ShortIds.shortenId(id, 7))).isEqualTo(position);
+            assertThat(room.resolveReference(ShortIds.shortenId(id, -8))).isEqualTo(position);
+            assertThat(room.resolveReference(idWithSamePrefix)).isEqualTo(-1);
+            assertThat(room.resolveReference(ShortIds.shortenId(idWithSamePrefix, 7)))
+                    .isEqualTo(-1);
+            assertThat(room.findPosition(ShortIds.shortenId(id, 7))).isEqualTo(-1);
+        }
+    }
 
     @Test
     void findsEveryEventAfterRestartsAcrossSegmentsAndCheckpoints() {

@@ -101,7 +101,7 @@ final class KnownHoldings {
                 .mapToInt(origin -> origin.getLatestBranch().getHeadPosition())
                 .filter(position -> position >= lengthAtImport);
         IntStream tipPositions = announcedTips.getOrDefault(new Key(room.getId(), serverName), List.of()).stream()
-                .mapToInt(room::findPosition)
+                .mapToInt(room::resolveReference)
                 .filter(position -> position >= 0);
         return OfflinePackExport.openExport(
                 replica,

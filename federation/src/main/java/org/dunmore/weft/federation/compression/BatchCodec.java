@@ -27,6 +27,14 @@ public final class BatchCodec {
     private static final int MAX_EXPANSION = 16;
     private static final int MIN_BYTES_PER_MESSAGE = 4;
 
+    /** The start of every dictionary, which shortens {@code Hello}. It is part of the wire format. */
+    private static final byte[] FEATURE_NAMES = new ByteWriter()
+            .writeList(List.of("""
+                            ranked-rooms org.dunmore.weft.2 media server-log batches short-ids media-paths proof-lists \
+                            invite-redactions room-digests pulls invite-reports proof-notices grants ranges mailbox receipts\
+                            """.split(" ", -1)), (name, out) -> out.writeString(name))
+            .toByteArray();
+
     /** No state outlasts a call, so all connections share zlib's 300 kB. */
     private static final ThreadLocal<Workspace> WORKSPACE = ThreadLocal.withInitial(Workspace::new);
 
@@ -37,6 +45,11 @@ public final class BatchCodec {
 
         /** Also holds the longest content after DEFLATE has failed to shorten it. */
         final byte[] output = new byte[MAX_CONTENT_BYTES + 1024];
+
+        void resetDictionary() {
+            dictionary.clear();
+            dictionary.writeBytes(FEATURE_NAMES);
+        }
     }
 
     private final History sent = new History();
@@ -70,7 +83,7 @@ public final class BatchCodec {
 
         Workspace workspace = WORKSPACE.get();
         ByteWriter dictionary = workspace.dictionary;
-        dictionary.clear();
+        workspace.resetDictionary();
         received.writeWindow(received.getEndPosition(), dictionary);
         sent.writeWindow(sent.getEndPosition(), dictionary);
         Deflater deflater = workspace.deflater;
@@ -94,7 +107,7 @@ public final class BatchCodec {
         acknowledgedPosition +=
                 in.readVarint((int) (sent.getEndPosition() - acknowledgedPosition), "acknowledged length");
         Workspace workspace = WORKSPACE.get();
-        workspace.dictionary.clear();
+        workspace.resetDictionary();
         sent.advanceWindow(acknowledgedPosition, workspace.dictionary);
         received.advanceWindow(received.getEndPosition(), workspace.dictionary);
         byte[] content = inflateContent(in, workspace);

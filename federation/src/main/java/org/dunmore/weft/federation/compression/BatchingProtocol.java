@@ -94,14 +94,14 @@ public final class BatchingProtocol extends ForwardingProtocol {
     public List<Effect> drainEffects() {
         List<Effect> effects = new ArrayList<>();
         for (Effect effect : delegate.drainEffects()) {
-            if (effect instanceof Effect.Send send && channels.get(send.connectionId()) instanceof Channel channel) {
-                channel.sendFrame(send, effects);
-                continue;
+            switch (effect) {
+                case Effect.Send send when channels.containsKey(send.connectionId()) -> channels.get(send.connectionId()).sendFrame(send, effects);
+                case Effect.Close(long id) when channels.containsKey(id) -> {
+                    channels.remove(id).flushBatch(effects);
+                    effects.add(effect);
+                }
+                default -> effects.add(effect);
             }
-            if (effect instanceof Effect.Close(long id) && channels.remove(id) instanceof Channel channel) {
-                channel.flushBatch(effects);
-            }
-            effects.add(effect);
         }
         while (!unflushedChannels.isEmpty()) {
             unflushedChannels.removeFirst().flushBatch(effects);
@@ -117,7 +117,7 @@ public final class BatchingProtocol extends ForwardingProtocol {
         return frame.length > 0
                 && frame.length <= MAX_MESSAGE_BYTES
                 && switch (Byte.toUnsignedInt(frame[0])) {
-                    case 1, 2, 3, 4, 7, 11, 14, 71 -> true; // Connections and streams
+                    case 0, 1, 2, 3, 4, 7, 11, 14, 71 -> true; // Connections and streams
                     case 16, 17, 18, 19, 20, 22, 23, 24, 26, 28, 29, 30, 31 -> true; // Rooms
                     case 132, 133, 134, 135, 136, 142, 143, 144 -> true; // Ranges and grants
                     default -> false;
@@ -183,14 +183,16 @@ public final class BatchingProtocol extends ForwardingProtocol {
             } catch (MalformedDataException e) {
                 // The node skips this frame, but opens a deferred connection for it.
                 delegate.onFrame(id, batch);
-                if (connections.apply(id) instanceof Connection connection) {
+                Connection connection = connections.apply(id);
+if (connection != null) {
                     connection.rejectPeer("sent a malformed frame: " + e.getMessage());
                 }
                 channels.remove(id);
                 return;
             }
             frames.forEach(frame -> delegate.onFrame(id, frame));
-            if (connections.apply(id) instanceof Connection connection) {
+            Connection connection = connections.apply(id);
+if (connection != null) {
                 connection.chargeInbound(batch.length / BATCH_BYTES_PER_COST);
             }
         }

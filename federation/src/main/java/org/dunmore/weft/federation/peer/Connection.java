@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.peer;
 
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -9,6 +10,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.compression.IdShortener;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
@@ -89,6 +91,9 @@ public final class Connection {
     @Nullable
     Set<String> features;
 
+    Set<String> predictedFeatures = Set.of();
+
+    private final IdShortener idShortener = new IdShortener(this);
     private final Peer peer;
     private final Owner owner;
     private final Scheduler scheduler;
@@ -105,7 +110,7 @@ public final class Connection {
     private boolean open = true;
     private boolean reading = true;
     private long overheadAllowance;
-    private Set<String> assumedFeatures = Set.of();
+    private final Set<String> assumedFeatures = new HashSet<>();
     private int queuedBytes;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long busyEndMillis = Scheduler.DISTANT_PAST;
@@ -144,6 +149,10 @@ public final class Connection {
 
     public SendBatch getBatch() {
         return batch;
+    }
+
+    public IdShortener getIdShortener() {
+        return idShortener;
     }
 
     public boolean isOpen() {
@@ -195,21 +204,20 @@ public final class Connection {
         return features != null && features.contains(name);
     }
 
-    /** Like {@link #hasFeature}, but uses the features of the previous connection until this one's arrive. */
+    /** Like {@link #hasFeature}, but uses the {@link FeaturePredictor}'s result until the peer's features arrive. */
     public boolean assumeFeature(String name) {
-        if (features == null && peer.lastFeatures.contains(name)) {
-            assumedFeatures = peer.lastFeatures;
+        if (features == null && predictedFeatures.contains(name)) {
+            assumedFeatures.add(name);
             return true;
         }
         return hasFeature(name);
     }
 
-    /** Records the peer's features. If it has lost an assumed one, it has skipped messages, so the connection closes. */
+    /** Records the peer's features. If it lacks an assumed one, it has skipped messages, so the connection closes. */
     void setFeatures(Set<String> names) {
         features = names;
-        peer.lastFeatures = names;
         if (!names.containsAll(assumedFeatures)) {
-            close(false, "peer has fewer features than on its previous connection");
+            close(false, "peer lacks one of the features " + assumedFeatures);
         }
     }
 

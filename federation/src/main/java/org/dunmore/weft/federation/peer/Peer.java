@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Set;
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -52,9 +51,6 @@ public final class Peer {
     List<RoomVersion> missingRoomVersions = List.of();
 
     boolean releaseKnown;
-
-    /** The features in the peer's latest {@code Hello}, on any connection. */
-    Set<String> lastFeatures = Set.of();
 
     int dialCount;
     int failureCount;

@@ -1,10 +1,8 @@
 package org.dunmore.weft.federation.peer;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -24,15 +22,13 @@ import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.RoomVersionFeatures;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Holds the connections of one node, at most one for each peer, and routes their input (docs/connections.md). */
 public final class PeerManager {
     private static final Logger LOG = LoggerFactory.getLogger(PeerManager.class);
-
-    /** All peers of this release share this instance. */
-    private static final Set<String> OWN_FEATURES = Set.copyOf(Protocol.FEATURES);
 
     /** The cost of a message that needs no look-up. */
     private static final int MESSAGE_COST = 10;
@@ -79,6 +75,7 @@ public final class PeerManager {
     private final UplinkMonitor uplink;
     private final ConnectionPlanner planner;
     private final Seeds seeds;
+    private final FeaturePredictor featurePredictor = new FeaturePredictor();
     private final DirectoryLinks directoryLinks;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
     private final FairQueue inboundQueue = new FairQueue();
@@ -292,7 +289,7 @@ public final class PeerManager {
             sendHello(connection);
         }
         boolean isFirstHello = !connection.hasReceivedHello();
-        connection.setFeatures(hello.features().equals(Protocol.FEATURES) ? OWN_FEATURES : Set.copyOf(hello.features()));
+        connection.setFeatures(featurePredictor.recordFeatures(connection.getPeer(), hello.features()));
         connection.getPeer().reportedSiteName = hello.siteName();
         connection.getPeer().releaseKnown = true;
         List<RoomVersion> missingVersions = RoomVersionFeatures.listMissingVersions(hello.features());
@@ -305,7 +302,7 @@ public final class PeerManager {
                     RoomVersion.listIdentifiers());
         }
         connection.getPeer().missingRoomVersions = missingVersions;
-        if (isFirstHello) {
+        if (isFirstHello && connection.isOpen()) {
             listener.onHello(connection);
         }
         return hello.features().size();
@@ -351,6 +348,7 @@ public final class PeerManager {
                 new Connection(connectionId, peer, certificate, outbound, timeout, connectionOwner, scheduler);
         connections.put(connectionId, connection);
         peer.connection = connection;
+        connection.predictedFeatures = featurePredictor.predictFeatures(peer);
         LOG.debug("Connected to {}, round trip {} ms", peer.getName(), peer.path.getRoundTripMillis());
         connection.chargeOverhead(CONNECTION_COST, "connections");
         sendHello(connection);

@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.ShortIds;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -45,7 +46,8 @@ final class AnnouncedTips {
 
     /** Returns whether the last announcement had each of {@code tips}. */
     boolean containsTips(List<EventId> tips) {
-        return lastTips.containsAll(tips);
+        return tips.stream()
+                .allMatch(tip -> lastTips.stream().anyMatch(reference -> ShortIds.matchesId(reference, tip)));
     }
 
     /** Replaces the last offer. It does not replace an announcement, which the peer will not repeat. */
@@ -101,14 +103,14 @@ final class AnnouncedTips {
     }
 
     private boolean isStored(EventId tip, long now, Connection connection) {
-        if (room.findRecentPosition(tip) >= 0) {
+        if (room.resolveRecentReference(tip) >= 0) {
             return true;
         }
         if (tip.equals(absentTip) && now - absentTipLookupMillis < STORE_LOOKUP_INTERVAL_MILLIS) {
             return false;
         }
         connection.chargeOverhead(LOOKUP_COST, "announcements");
-        boolean stored = room.findPosition(tip) >= 0;
+        boolean stored = room.resolveReference(tip) >= 0;
         absentTip = stored ? null : tip;
         absentTipLookupMillis = now;
         return stored;

@@ -286,7 +286,10 @@ final class LinkAdvertiser {
         }
         current.getBatch()
                 .addMessage(
-                        new Announce(roomId, tips, withChainLengths ? FetchTarget.listChainLengths(room) : List.of()),
+                        new Announce(
+                                roomId,
+                                current.getIdShortener().shortenTips(tips, local.context()),
+                                withChainLengths ? FetchTarget.listChainLengths(room) : List.of()),
                         maxDelayMillis);
         recordAnnouncedLength();
         lastAnnounceMillis = now;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.core.event.ShortIds;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
@@ -107,7 +108,7 @@ final class PeerHoldings {
             return;
         }
         Branch latest = origin.getLatestBranch();
-        if (latest.getHeadId().equals(head.id())) {
+        if (ShortIds.matchesId(head.id(), latest.getHeadId())) {
             events.addPrefix(latest.getIndex(), latest.getHeadSequence());
             lastHeadPosition = Math.max(lastHeadPosition, latest.getHeadPosition());
         } else if (origin.getBranches().size() == 1 && head.sequence() > latest.getHeadSequence()) {
@@ -117,10 +118,10 @@ final class PeerHoldings {
                 lastHeadPosition = Math.max(lastHeadPosition, latest.getHeadPosition());
             }
         } else {
-            int position = room.findRecentPosition(head.id());
+            int position = room.resolveRecentReference(head.id());
             if (position < 0) {
                 cost += LOOKUP_COST;
-                position = room.findPosition(head.id());
+                position = room.resolveReference(head.id());
             }
             if (position >= 0) {
                 events.add(room.getEvent(position));

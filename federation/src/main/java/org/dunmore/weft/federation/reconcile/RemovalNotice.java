@@ -64,7 +64,7 @@ final class RemovalNotice {
                 && checkedLength != room.getLength()) {
             checkedLength = room.getLength();
             int[] tipPositions = tips.stream()
-                    .mapToInt(room::findPosition)
+                    .mapToInt(room::resolveReference)
                     .takeWhile(tipPosition -> tipPosition >= 0)
                     .toArray();
             connection.chargeOverhead(100L * (tipPositions.length + 1), "announcements");

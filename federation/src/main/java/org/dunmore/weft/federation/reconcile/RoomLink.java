@@ -184,6 +184,7 @@ public final class RoomLink {
 
     private void recordTips(Connection source, Announce announce) {
         long now = local.getNow();
+        announce.tips().stream().findFirst().ifPresent(source.getIdShortener()::adoptSalt);
         // The first pack of a large gap may still be on its way.
         boolean mayBeOverdue = !state.hasAnnouncedSince(source.getOpenedMillis())
                 && announce.chainLengths().isEmpty()
@@ -242,6 +243,7 @@ public final class RoomLink {
                 timer.wakeNow();
             }
             case Subscribe subscribe -> {
+                subscribe.heads().stream().findFirst().map(Head::id).ifPresent(source.getIdShortener()::adoptSalt);
                 return sender.openOutbound(source, subscribe);
             }
             case Credit credit -> {

@@ -493,7 +493,8 @@ public final class Subscription implements InboundStream.Listener {
         if (prefix != null) {
             resumePoint = new ResumePoint(PackCodec.readEventCount(prefix), prefix.length, Sha256.hash(prefix));
         }
-        List<Head> heads = HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins);
+        List<Head> heads = current.getIdShortener()
+                .shortenHeads(HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins), local.context());
         inbound.judge.setHeadsComplete(suspectedForkOrigins.isEmpty() && heads.size() < Head.MAX_COUNT);
         // On a fast path a whole window arrives before the first pack shows that the trial has lost.
         int creditBytes = interrupted

@@ -8,6 +8,7 @@ import org.dunmore.weft.core.event.EventId;
 /**
  * An event that a server holds, and with it all its ancestors.
  *
+ * @param id in a {@link Message.Subscribe}, possibly a short ID
  * @param exact whether the reader must not assume that a head beyond its own chain of {@code origin} extends it
  */
 public record Head(ServerKey origin, int sequence, EventId id, boolean exact) {

@@ -98,7 +98,7 @@ public sealed interface Message {
     }
 
     /**
-     * Some or all of the sender's tips.
+     * Some or all of the sender's tips, possibly as short IDs.
      *
      * @param chainLengths empty unless the sender's log has grown by a large gap since its last announcement
      */

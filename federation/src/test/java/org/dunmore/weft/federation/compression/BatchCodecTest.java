@@ -49,7 +49,8 @@ class BatchCodecTest {
             }
             byte[] batch = codecs.get(sender).encodeBatch(frames);
             ArrayDeque<Runnable> queue = deliveries.get(sender);
-            queue.add(() -> assertThat(codecs.get(1 - sender).decodeBatch(batch)).containsExactlyElementsOf(frames));
+            queue.add(
+                    () -> assertThat(codecs.get(1 - sender).decodeBatch(batch)).containsExactlyElementsOf(frames));
             int remainingCount = random.nextInt(25) == 0 ? random.nextInt(queue.size()) : queue.size();
             while (queue.size() > remainingCount) {
                 queue.remove().run();
@@ -61,7 +62,9 @@ class BatchCodecTest {
     void decodesTheLongestAndTheMostRepetitiveContents() {
         int maxLength = BatchCodec.MAX_CONTENT_BYTES - 3;
         for (List<byte[]> frames : List.of(
-                List.of(createBytes(maxLength)), List.of(new byte[maxLength]), Collections.nCopies(4000, new byte[1]))) {
+                List.of(createBytes(maxLength)),
+                List.of(new byte[maxLength]),
+                Collections.nCopies(4000, new byte[1]))) {
             assertThat(second.decodeBatch(first.encodeBatch(frames)).toArray()).isEqualTo(frames.toArray());
         }
     }

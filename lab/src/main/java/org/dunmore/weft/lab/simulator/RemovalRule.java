@@ -209,9 +209,9 @@ final class RemovalRule {
     /** Returns the positions of {@code tips} and their ancestors, or null if the log lacks one of them. */
     @Nullable
     BitSet findCausalPast(List<EventId> tips) {
-        return tips.isEmpty() || tips.stream().anyMatch(tip -> room.findPosition(tip) < 0)
+        return tips.isEmpty() || tips.stream().anyMatch(tip -> room.resolveReference(tip) < 0)
                 ? null
-                : computeCausalPast(tips.stream().mapToInt(room::findPosition));
+                : computeCausalPast(tips.stream().mapToInt(room::resolveReference));
     }
 
     BitSet computeCausalPast(IntStream positions) {

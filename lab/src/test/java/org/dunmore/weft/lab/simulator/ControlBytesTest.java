@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.dunmore.weft.federation.compression.IdShortener;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
@@ -28,29 +29,39 @@ class ControlBytesTest {
         network.addLink(simulation.selectServers(0), simulation.selectServers(1), 256_000, 600, 0);
         Fixture.rewriteMessages(simulation.getServer(1), this::rewriteMessage);
         simulation.startServers();
-        roomIds = Stream.generate(() -> simulation.createRoom(servers)).limit(ROOM_COUNT).toList();
-        simulation.runFor(60_000);
+        roomIds = createRooms();
     }
 
     @Test
-    void equalRoomReconnectsWithinThreeHundredBytes() {
-        assertThat(measureReconnectionBytes() / ROOM_COUNT).isLessThan(300);
+    void equalRoomAddsLessThanThreeHundredBytesToAReconnection() {
+        long baseBytes = measureReconnectionBytes();
+        createRooms();
+
+        assertThat((measureReconnectionBytes() - baseBytes) / ROOM_COUNT).isBetween(1L, 300L);
     }
 
     @Test
     void peerThatLosesTheFeatureIsServedOnOneFurtherConnection() {
         long batchedBytes = measureReconnectionBytes();
-        features = features.stream().filter(name -> !name.equals(BatchCodec.FEATURE)).toList();
+        features = features.stream().filter(name -> !name.equals(BatchCodec.FEATURE) && !name.equals(IdShortener.FEATURE)).toList();
         long handshakeCount = network.countHandshakes(servers, servers);
 
         measureReconnectionBytes();
 
         assertThat(network.countHandshakes(servers, servers) - handshakeCount).isBetween(2L, 4L);
-        System.out.println("BYTES " + batchedBytes + " " + measureReconnectionBytes());
         assertThat(measureReconnectionBytes()).isGreaterThan(batchedBytes + 100 * ROOM_COUNT);
         simulation.awaitResult(simulation.getUser(0).sendMessage(roomIds.getFirst()));
         simulation.awaitResult(simulation.getUser(1).sendMessage(roomIds.getFirst()));
         simulation.awaitConvergence(roomIds.getFirst(), servers);
+    }
+
+    @Test
+    void shortHeadsRevealAFork() {
+        Fixture fixture = new Fixture(simulation, roomIds.getFirst());
+
+        fixture.forkByRestore();
+
+        assertThat(fixture.getRoom(1).getChains().getOrigins().getFirst().getBranches()).hasSize(2);
     }
 
     @Test
@@ -62,6 +73,12 @@ class ControlBytesTest {
         assertThat(simulation.getServer(0).getNode().getPeerStatuses())
                 .singleElement()
                 .satisfies(status -> assertThat(status.connected()).isFalse());
+    }
+
+    private List<RoomId> createRooms() {
+        List<RoomId> createdIds = Stream.generate(() -> simulation.createRoom(servers)).limit(ROOM_COUNT).toList();
+        simulation.runFor(60_000);
+        return createdIds;
     }
 
     private Message rewriteMessage(Message message) {
