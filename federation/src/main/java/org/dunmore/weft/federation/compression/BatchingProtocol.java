@@ -95,8 +95,11 @@ public final class BatchingProtocol extends ForwardingProtocol {
         List<Effect> effects = new ArrayList<>();
         for (Effect effect : delegate.drainEffects()) {
             switch (effect) {
-                case Effect.Send send when channels.containsKey(send.connectionId()) -> channels.get(send.connectionId()).sendFrame(send, effects);
-                case Effect.Close(long id) when channels.containsKey(id) -> {
+                case Effect.Send send
+                when channels.containsKey(send.connectionId()) ->
+                    channels.get(send.connectionId()).sendFrame(send, effects);
+                case Effect.Close(long id)
+                when channels.containsKey(id) -> {
                     channels.remove(id).flushBatch(effects);
                     effects.add(effect);
                 }
@@ -184,7 +187,7 @@ public final class BatchingProtocol extends ForwardingProtocol {
                 // The node skips this frame, but opens a deferred connection for it.
                 delegate.onFrame(id, batch);
                 Connection connection = connections.apply(id);
-if (connection != null) {
+                if (connection != null) {
                     connection.rejectPeer("sent a malformed frame: " + e.getMessage());
                 }
                 channels.remove(id);
@@ -192,7 +195,7 @@ if (connection != null) {
             }
             frames.forEach(frame -> delegate.onFrame(id, frame));
             Connection connection = connections.apply(id);
-if (connection != null) {
+            if (connection != null) {
                 connection.chargeInbound(batch.length / BATCH_BYTES_PER_COST);
             }
         }

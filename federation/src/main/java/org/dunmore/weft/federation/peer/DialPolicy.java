@@ -103,6 +103,10 @@ final class DialPolicy {
         if (priority.isUrgent()) {
             return Scheduler.DISTANT_PAST;
         }
+        if (priority == DialPriority.SEARCH && peer.isOverWan()) {
+            // A member's request outlasts the report of its return by one lease.
+            return uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS + ConnectionPlanner.LEASE_MILLIS;
+        }
         boolean yieldsToGap =
                 priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan()) && uplink.hasStoredGapInHeal();
         return uplink.getHealStartMillis() + (yieldsToGap ? GAP_YIELD_MILLIS : RECOVERY_YIELD_MILLIS);

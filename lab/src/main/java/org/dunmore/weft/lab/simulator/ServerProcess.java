@@ -1,6 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.federation.compression.BatchingProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -21,6 +20,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.compression.BatchingProtocol;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.relay.TlsSession;
 import org.dunmore.weft.server.ThreadCoroutine;

@@ -1,11 +1,11 @@
 package org.dunmore.weft.lab.simulator;
 
-import java.util.WeakHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.network.ServerPair;

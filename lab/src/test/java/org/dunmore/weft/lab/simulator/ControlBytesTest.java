@@ -2,12 +2,12 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.dunmore.weft.federation.compression.IdShortener;
 import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.compression.BatchCodec;
+import org.dunmore.weft.federation.compression.IdShortener;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +43,9 @@ class ControlBytesTest {
     @Test
     void peerThatLosesTheFeatureIsServedOnOneFurtherConnection() {
         long batchedBytes = measureReconnectionBytes();
-        features = features.stream().filter(name -> !name.equals(BatchCodec.FEATURE) && !name.equals(IdShortener.FEATURE)).toList();
+        features = features.stream()
+                .filter(name -> !name.equals(BatchCodec.FEATURE) && !name.equals(IdShortener.FEATURE))
+                .toList();
         long handshakeCount = network.countHandshakes(servers, servers);
 
         measureReconnectionBytes();
@@ -61,7 +63,8 @@ class ControlBytesTest {
 
         fixture.forkByRestore();
 
-        assertThat(fixture.getRoom(1).getChains().getOrigins().getFirst().getBranches()).hasSize(2);
+        assertThat(fixture.getRoom(1).getChains().getOrigins().getFirst().getBranches())
+                .hasSize(2);
     }
 
     @Test
@@ -76,7 +79,9 @@ class ControlBytesTest {
     }
 
     private List<RoomId> createRooms() {
-        List<RoomId> createdIds = Stream.generate(() -> simulation.createRoom(servers)).limit(ROOM_COUNT).toList();
+        List<RoomId> createdIds = Stream.generate(() -> simulation.createRoom(servers))
+                .limit(ROOM_COUNT)
+                .toList();
         simulation.runFor(60_000);
         return createdIds;
     }
