@@ -125,6 +125,12 @@ public final class ForgottenRoomDeleter {
                 || gateway.getRecovery().mayLackEvents(room.getId());
     }
 
+    /** The erasure request of an earlier release has only the event's ID, which a tombstone cannot assign to the room. */
+    private boolean hasEarlierReleaseAtTopLevel(Room room) {
+        return gateway.getPeerStatuses().stream()
+                .anyMatch(peer -> peer.earlierRelease() && topLevelServers.includesServer(room, peer.name()));
+    }
+
     private void deleteRoom(Room room) {
         new RoomTombstone(
                         OwnEventDelivery.findHeadIds(room, context.getServerName()).stream()
@@ -184,7 +190,10 @@ public final class ForgottenRoomDeleter {
         }
 
         private boolean isDue(Room room) {
-            return !room.isDeleted() && !mayReceiveEvents(room) && updateTimer(room);
+            return !room.isDeleted()
+                    && !mayReceiveEvents(room)
+                    && updateTimer(room)
+                    && !hasEarlierReleaseAtTopLevel(room);
         }
     }
 }
