@@ -200,6 +200,11 @@ public final class Node implements Protocol, RoomGateway {
         scheduler.setWorkerCount(supplier);
     }
 
+    /** See {@link PeerManager#setPacketRoundTrips}. */
+    public void setPacketRoundTrips(LongToIntFunction packetRoundTrips) {
+        peers.setPacketRoundTrips(packetRoundTrips);
+    }
+
     public RoomRegistry getRooms() {
         return context.rooms();
     }

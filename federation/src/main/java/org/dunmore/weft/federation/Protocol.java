@@ -4,6 +4,7 @@ import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.compression.BatchCodec;
 import org.dunmore.weft.federation.compression.IdShortener;
+import org.dunmore.weft.federation.wire.LinkMessage;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
@@ -31,6 +32,7 @@ public interface Protocol {
             MailboxMessage.FEATURE,
             BatchCodec.FEATURE,
             IdShortener.FEATURE,
+            LinkMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,

@@ -183,6 +183,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer,
                 committer::abortCommits);
         driver = newDriver;
+        node.setPacketRoundTrips(newDriver::measureRoundTripMillis);
         newDriver.requestPoll();
         new LoadSampler(eventLoop, pollInterval, () -> sampleCatchUp(node), node::setSendIntervalMillis)
                 .startSampling();

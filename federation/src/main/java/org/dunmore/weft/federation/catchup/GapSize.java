@@ -21,7 +21,12 @@ public final class GapSize {
         if (eventCount < MIN_EVENT_COUNT || eventCount >= LARGE_BYTES / TYPICAL_EVENT_BYTES) {
             return eventCount >= MIN_EVENT_COUNT;
         }
-        long contentBytes = 0;
+        return (long) estimateEventBytes(room, eventCount) * eventCount >= LARGE_BYTES;
+    }
+
+    /** Returns about the bytes that one of the last {@code eventCount} events of {@code room} takes in a pack. */
+    public static int estimateEventBytes(Room room, int eventCount) {
+        int contentBytes = 0;
         for (int index = 0; index < SAMPLE_COUNT; index++) {
             contentBytes += room.getEvent(room.getLength() - 1 - index * eventCount / SAMPLE_COUNT)
                     .getBody()
@@ -29,6 +34,6 @@ public final class GapSize {
                     .length;
         }
         // Text compresses to about half.
-        return contentBytes / SAMPLE_COUNT * eventCount / 2 >= LARGE_BYTES;
+        return contentBytes / SAMPLE_COUNT / 2;
     }
 }

@@ -11,8 +11,15 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.compression.IdShortener;
+import org.dunmore.weft.federation.link.BatchInterval;
+import org.dunmore.weft.federation.link.BulkReceiver;
+import org.dunmore.weft.federation.link.BulkSender;
+import org.dunmore.weft.federation.link.Endpoint;
+import org.dunmore.weft.federation.link.LinkSchedulers;
+import org.dunmore.weft.federation.link.OutboundWork;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.LinkMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
@@ -67,10 +74,17 @@ public final class Connection {
         FairQueue getOutboundQueue();
 
         int getOwnSiteSize();
+
+        int getSiteSize(Peer peer);
+
+        LinkSchedulers getLinkSchedulers();
+
+        /** Returns TCP's smoothed round trip, or -1 for a relayed connection. */
+        int measurePacketRoundTripMillis(long connectionId);
     }
 
     /** A queue of work for one room in one direction. Rooms on a connection take turns, a slice each. */
-    public interface StreamWorker extends FairQueue.Worker {}
+    public interface StreamWorker extends OutboundWork {}
 
     private record QueuedMessage(Message message, int bytes) {}
 
@@ -105,8 +119,10 @@ public final class Connection {
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
     private final LinkedHashSet<StreamWorker> inboundStreams = new LinkedHashSet<>();
-    private final LinkedHashSet<StreamWorker> outboundStreams = new LinkedHashSet<>();
-    private @Nullable StreamWorker chunkingStream;
+    private final BatchInterval batchInterval;
+    private final BulkSender sender;
+    private final BulkReceiver receiver;
+    private long sentBytes;
     private boolean open = true;
     private boolean reading = true;
     private long overheadAllowance;
@@ -135,6 +151,10 @@ public final class Connection {
         liveness = new Liveness(scheduler, peer.path, timeout, new LivenessListener());
         batch = new SendBatch(this, scheduler);
         writeWindow = new WriteWindow(peer.path);
+        Endpoint endpoint = new LinkEndpoint();
+        sender = new BulkSender(owner.getLinkSchedulers(), endpoint);
+        receiver = new BulkReceiver(owner.getLinkSchedulers(), endpoint, sender);
+        batchInterval = timeout.batchInterval;
         writeAlarm = new Alarm(scheduler, this::checkWriteProgress);
         throttleAlarm = new Alarm(scheduler, this::activateWorkers);
     }
@@ -231,14 +251,19 @@ public final class Connection {
         return lastPartialFrameMillis;
     }
 
-    /** Returns until when a throttle at either end explains why the peer's responses are late. It may be in the future. */
+    /** Returns until when a throttle at either end or the link's scheduler explains why the peer's responses are late. It may be in the future. */
     public long getBusyEndMillis() {
-        return Math.max(busyEndMillis, reportedBusyEndMillis);
+        return Math.max(receiver.getWaitEndMillis(), Math.max(busyEndMillis, reportedBusyEndMillis));
     }
 
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
     public long getCongestionMillis() {
-        return liveness.getCongestionMillis();
+        return Math.max(liveness.getCongestionMillis(), getBatchIntervalMillis());
+    }
+
+    /** Proposes a {@link BatchInterval} with the next frame. */
+    void proposeBatchInterval(long millis, boolean healing) {
+        batchInterval.proposeMillis(hasFeature(LinkMessage.FEATURE) ? millis : 0, healing);
     }
 
     /** Sets whether the room {@code roomId} keeps the connection from becoming idle. */
@@ -253,17 +278,46 @@ public final class Connection {
         lastUsedMillis = scheduler.getNow();
     }
 
+    /** Sends {@code message}. On a full link, one that only reports state waits for the next other frame. */
     public void sendMessage(Message message) {
+        if (getBatchDelayMillis(message) > 0) {
+            batch.addMessage(message, 0);
+        } else {
+            sendAtOnce(message);
+        }
+    }
+
+    /** Returns how long the {@link BatchInterval} holds back {@code message}. */
+    int getBatchDelayMillis(Message message) {
+        int delayMillis = batchInterval.getOwnDelayMillis(scheduler.getNow());
+        return delayMillis > 0 && BatchInterval.isDeferrable(message) ? delayMillis : 0;
+    }
+
+    /** Returns the {@link BatchInterval}, which is 0 unless a heal fills the link. */
+    public int getBatchIntervalMillis() {
+        return batchInterval.getToleranceMillis(scheduler.getNow());
+    }
+
+    void sendAtOnce(Message message) {
         if (!open) {
             return;
         }
         batch.releaseOutput();
-        if (message instanceof PackChunk chunk && chunk.backlogCount() == 0 && liveness.isQuiet() && mayPing()) {
+        LinkMessage.Interval proposal = batchInterval.pollProposal(scheduler.getNow());
+        if (proposal != null) {
+            sendAtOnce(new Message.LinkControl(proposal));
+        }
+        if (message instanceof PackChunk chunk
+                && chunk.backlogCount() == 0
+                && liveness.isQuiet()
+                && mayPing()
+                && getBatchIntervalMillis() == 0) {
             // The pong replaces the delayed acknowledgement, and its absence reveals a cut sooner.
             sendMessage(new Ping());
         }
         byte[] frame = MessageCodec.encode(message);
         writeWindow.recordQueued(frame.length, scheduler.getNow());
+        sentBytes += frame.length;
         sentControlBytes += message instanceof Subscribe ? 0 : frame.length;
         scheduler.emitEffect(new Effect.Send(id, frame));
         liveness.recordSent(message);
@@ -306,7 +360,12 @@ public final class Connection {
         return writeWindow.getWriteRate();
     }
 
-    /** Returns the size of the next chunk of a large pack. A live event may wait behind one. */
+    /** Returns the length of the chunk at {@code offset} of a pack. A live event may wait behind one chunk. */
+    public int getChunkBytes(int packLength, int offset) {
+        return sender.getChunkBytes(packLength, offset, getChunkBytes());
+    }
+
+    /** Returns the size of a chunk that needs no grant. */
     public int getChunkBytes() {
         return writeWindow.getChunkBytes();
     }
@@ -318,31 +377,21 @@ public final class Connection {
 
     public void scheduleOutbound(StreamWorker stream) {
         markUsed();
-        outboundStreams.add(stream);
+        sender.addStream(stream);
         activateOutbound();
     }
 
     public boolean isChunking() {
-        return chunkingStream != null;
+        return sender.isChunking();
     }
 
     /** Claims the right to send a pack of several chunks, which bounds the receiver's reassembly to one pack. */
     public boolean tryStartChunking(StreamWorker stream) {
-        if (chunkingStream == null) {
-            chunkingStream = stream;
-        }
-        return stream.equals(chunkingStream);
+        return sender.tryStartChunking(stream);
     }
 
     public void finishChunking(StreamWorker stream) {
-        if (stream.equals(chunkingStream)) {
-            chunkingStream = null;
-            // The stream goes last, so that a room with a small gap sends its pack before the next of a large gap.
-            if (outboundStreams.remove(stream)) {
-                outboundStreams.add(stream);
-            }
-            activateOutbound();
-        }
+        sender.finishChunking(stream);
     }
 
     /** Accounts for received bytes that wait for the CPU ({@code bytes} > 0) or were consumed ({@code bytes} < 0). */
@@ -421,6 +470,14 @@ public final class Connection {
             sendMessage(new Pong(true));
         } else if (message instanceof Busy busy && busy.streamId() == Busy.ALL_STREAMS) {
             busyEndMillis = scheduler.getNow() + busy.delayMillis();
+        } else if (message instanceof Message.LinkControl(LinkMessage body)) {
+            // These measure the link, so they do not wait for the peer's turn.
+            switch (body) {
+                case LinkMessage.Report report -> receiver.handleReport(report);
+                case LinkMessage.Interval proposal -> batchInterval.handleProposal(proposal, scheduler.getNow());
+                case LinkMessage.Grant grant -> sender.handleGrant(grant);
+                case LinkMessage.Receipt receipt -> sender.handleReceipt(receipt);
+            }
         }
     }
 
@@ -453,7 +510,8 @@ public final class Connection {
         liveness.stopTimers();
         messages.clear();
         inboundStreams.clear();
-        outboundStreams.clear();
+        sender.close();
+        receiver.close();
     }
 
     private void activateWorkers() {
@@ -513,6 +571,53 @@ public final class Connection {
         return cost;
     }
 
+    private final class LinkEndpoint implements Endpoint {
+        @Override
+        public boolean isOverWan() {
+            return peer.isOverWan();
+        }
+
+        @Override
+        public boolean supportsGrants() {
+            return hasFeature(LinkMessage.FEATURE);
+        }
+
+        @Override
+        public boolean isPeerSiteSmaller() {
+            return 2 * owner.getSiteSize(peer) < owner.getOwnSiteSize();
+        }
+
+        @Override
+        public String getLinkName() {
+            return peer.getLinkName();
+        }
+
+        @Override
+        public int getMinRoundTripMillis() {
+            return peer.getMinRoundTripMillis();
+        }
+
+        @Override
+        public int measurePacketRoundTripMillis() {
+            return owner.measurePacketRoundTripMillis(id);
+        }
+
+        @Override
+        public long getSentBytes() {
+            return sentBytes;
+        }
+
+        @Override
+        public void sendLinkMessage(LinkMessage message) {
+            sendMessage(new Message.LinkControl(message));
+        }
+
+        @Override
+        public void wakeSender() {
+            activateOutbound();
+        }
+    }
+
     private final class LivenessListener implements Liveness.Listener {
         @Override
         public void onAcknowledgementDue() {
@@ -562,12 +667,12 @@ public final class Connection {
     private final class OutboundWorker implements FairQueue.Worker {
         @Override
         public boolean hasWork() {
-            return open && !outboundStreams.isEmpty() && writeWindow.acceptsPacks() && !isThrottled();
+            return open && sender.hasWork() && writeWindow.acceptsPacks() && !isThrottled();
         }
 
         @Override
         public long runSlice() {
-            return runNextStream(outboundStreams);
+            return sender.runSlice();
         }
     }
 }

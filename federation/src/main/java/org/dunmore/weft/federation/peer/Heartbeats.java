@@ -16,6 +16,7 @@ final class Heartbeats {
     static final long METERED_INTERVAL_MILLIS = 30_000;
 
     private static final long WAN_SILENCE_MILLIS = 15_000;
+    private static final int SILENT_BATCH_INTERVAL_COUNT = 9;
     private static final long METERED_SILENCE_MILLIS = 300_000;
     private static final long MAX_SILENCE_BEHIND_NAT_MILLIS = 45_000;
     /** In a larger site, pings over a WAN are rarer in proportion, since its servers share the links. */
@@ -132,6 +133,8 @@ final class Heartbeats {
 
     private double getSilenceMillis(Peer peer) {
         double unmeteredMillis = peer.isOverWan() ? WAN_SILENCE_MILLIS * getShareFactor(peer) : 0;
+        Connection connection = peer.getConnection();
+        unmeteredMillis += connection == null ? 0 : SILENT_BATCH_INTERVAL_COUNT * connection.getBatchIntervalMillis();
         double millis = peer.isMetered() ? METERED_SILENCE_MILLIS : unmeteredMillis;
         // A peer that has lost the connection cannot dial a server behind NAT directly, which must notice that itself.
         return settings.isBehindNat() ? Math.min(millis, MAX_SILENCE_BEHIND_NAT_MILLIS) : millis;

@@ -1,7 +1,9 @@
 package org.dunmore.weft.federation.peer;
 
+import org.dunmore.weft.federation.link.BatchInterval;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.LinkMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
@@ -128,7 +130,8 @@ final class Liveness {
         }
         acknowledgeDeadline = Scheduler.NEVER;
         lastPackMillis = message instanceof PackChunk ? now : lastPackMillis;
-        if (!(message instanceof Pong) && !awaitsResponse()) {
+        boolean waived = timeout.batchInterval.isPeerWaivingResponses(now) && BatchInterval.isDeferrable(message);
+        if (needsResponse(message) && !waived && !awaitsResponse()) {
             requestMillis = now;
             responseDeadline = now + timeout.getTimeoutMillis(now);
             overdueDeadline = now
@@ -147,9 +150,10 @@ final class Liveness {
     void recordReceived(Message message, int frameBytes) {
         timeout.recordFrame(frameBytes, scheduler.getNow());
         recordHeard();
-        if (!(message instanceof Pong pong)) {
+        boolean waived = timeout.batchInterval.waivesResponses(lastHeardMillis) && BatchInterval.isDeferrable(message);
+        if (needsResponse(message) && !waived) {
             scheduleAcknowledgement();
-        } else if (pong.immediate() && awaitsPong) {
+        } else if (message instanceof Pong pong && pong.immediate() && awaitsPong) {
             awaitsPong = false;
             pongDeadline = Scheduler.NEVER;
             if (!scheduler.hasStalledSince(lastPingMillis)) {
@@ -173,6 +177,12 @@ final class Liveness {
 
     void stopTimers() {
         stopped = true;
+    }
+
+    private static boolean needsResponse(Message message) {
+        return !(message instanceof Pong
+                || message instanceof Message.LinkControl(LinkMessage.Receipt _)
+                || message instanceof Message.LinkControl(LinkMessage.Interval _));
     }
 
     private void recordHeard() {
@@ -201,7 +211,7 @@ final class Liveness {
 
     private void scheduleAcknowledgement() {
         if (acknowledgeDeadline == Scheduler.NEVER) {
-            acknowledgeDeadline = scheduler.getNow() + ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS;
+            acknowledgeDeadline = scheduler.getNow() + timeout.getAcknowledgeDelayMillis(scheduler.getNow());
             alarm.wakeAt(acknowledgeDeadline);
         }
     }

@@ -26,6 +26,7 @@ final class PathEstimator {
     private boolean withinSite;
     private long steadyPingMillis;
     private int steadyPingCount;
+    private int proxiedRoundTripMillis;
     private long lastQueuedMillis = Scheduler.DISTANT_PAST;
     private long lastQueueDelayMillis;
     private int roundTripMillis = -1;
@@ -70,6 +71,8 @@ final class PathEstimator {
             steadyPingCount = isSimilar(millis, steadyPingMillis) ? steadyPingCount + 1 : 1;
             steadyPingMillis = millis;
         }
+        proxiedRoundTripMillis =
+                (int) Math.min(millis, steadyPingCount > 1 ? MAX_QUEUE_DELAY_MILLIS : proxiedRoundTripMillis);
     }
 
     /** Ends the need for a handshake sample until further pings renew it. */
@@ -167,6 +170,14 @@ final class PathEstimator {
     /** Returns the latest round trip, or -1 before the first sample. */
     int getRoundTripMillis() {
         return roundTripMillis;
+    }
+
+    /**
+     * Returns the round trip of a message and its response. Behind a proxy that terminates TCP, a handshake measures only
+     * the path to the proxy, and steady pings show the rest.
+     */
+    int getEndToEndRoundTripMillis() {
+        return Math.max(roundTripMillis, proxiedRoundTripMillis);
     }
 
     /** Returns the least round trip of the present route, or -1 before the first sample. */

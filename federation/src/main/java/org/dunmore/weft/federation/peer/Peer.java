@@ -195,6 +195,11 @@ public final class Peer {
         return Math.max(0, path.getRoundTripMillis());
     }
 
+    /** Like {@link #getRoundTripMillis}, but includes the path beyond a proxy that terminates TCP. */
+    public int getEndToEndRoundTripMillis() {
+        return path.getEndToEndRoundTripMillis();
+    }
+
     /** Returns the least round trip of the present route, or -1. */
     public int getMinRoundTripMillis() {
         return path.getMinRoundTripMillis();
@@ -223,6 +228,11 @@ public final class Peer {
     /** Returns the peer's site label, else the name that it gives its site, else an empty string. Both are claims. */
     public String getSite() {
         return descriptor == null || descriptor.site().isEmpty() ? reportedSiteName : descriptor.site();
+    }
+
+    /** Returns a name that peers behind one link have in common. The link of a relayed connection is unknown. */
+    String getLinkName() {
+        return relayed ? RELAY_ADDRESS_PREFIX + getSite() : getSite();
     }
 
     /** Returns 0 within this site, else 1 below 20 ms and one more for each fourfold, and -1 if the distance is unknown. */

@@ -3,12 +3,16 @@ package org.dunmore.weft.federation.peer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongToIntFunction;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.link.BatchInterval;
+import org.dunmore.weft.federation.link.LinkSchedulers;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -83,12 +87,15 @@ public final class PeerManager {
     private final Connection.Owner connectionOwner = new ConnectionOwner();
     private final List<Runnable> storageListeners = new ArrayList<>();
     private final Alarm heartbeatAlarm;
+    private final LinkSchedulers linkSchedulers;
+    private LongToIntFunction packetRoundTrips = _ -> -1;
     private boolean storageAvailable = true;
 
     public PeerManager(NodeContext context, Listener listener) {
         this.context = context;
         this.listener = listener;
         scheduler = context.scheduler();
+        linkSchedulers = new LinkSchedulers(scheduler);
         directory = new Directory(context, new DirectoryListener());
         sites = new SiteMap(context.getServerName());
         admission = new ConnectionAdmission(context, directory);
@@ -122,6 +129,11 @@ public final class PeerManager {
 
     public DuplicateKeys getDuplicateKeys() {
         return duplicateKeys;
+    }
+
+    /** {@code value} maps a connection ID to TCP's round trip in milliseconds, or to -1 for a relayed connection. */
+    public void setPacketRoundTrips(LongToIntFunction value) {
+        packetRoundTrips = value;
     }
 
     public SiteMap getSites() {
@@ -267,7 +279,7 @@ public final class PeerManager {
         long formerSentBytes = connection.sentControlBytes;
         try {
             cost += switch (message) {
-                case Ping _, Pong _, Unknown _ -> 0;
+                case Ping _, Pong _, Message.LinkControl _, Unknown _ -> 0;
                 case Hello hello -> handleHello(connection, hello);
                 case DirectoryDigest digest -> gossip.handleDigest(connection, digest);
                 case DirectorySummary summary -> directory.handleSummary(connection, summary);
@@ -381,6 +393,7 @@ public final class PeerManager {
         if (connections.isEmpty()) {
             seeds.requestConnections();
         }
+        proposeBatchIntervals();
         gossip.sendChangedDigests();
         // A renewal demands a response, as a ping does.
         if (!directoryLinks.renewLinks() || !context.settings().metered()) {
@@ -397,6 +410,23 @@ public final class PeerManager {
         }
         heartbeatAlarm.wakeAfter(
                 context.settings().metered() ? Heartbeats.METERED_INTERVAL_MILLIS : Heartbeats.INTERVAL_MILLIS);
+    }
+
+    private void proposeBatchIntervals() {
+        connections.values().stream()
+                .filter(connection -> connection.getPeer().isOverWan())
+                .collect(
+                        Collectors.groupingBy(connection -> connection.getPeer().getLinkName()))
+                .forEach((linkName, linkConnections) -> {
+                    long linkMillis = BatchInterval.computeMillis(
+                            linkConnections.size(), linkSchedulers.getBytesPerSecond(linkName));
+                    for (Connection connection : linkConnections) {
+                        // A server without a transfer of its own knows only the queue that the others cause.
+                        long queueMillis = connection.getPeer().path.getRecentQueueDelayMillis(scheduler.getNow());
+                        long delayMillis = Math.max(2 * queueMillis, connection.liveness.getCongestionMillis() / 2);
+                        connection.proposeBatchInterval(Math.max(linkMillis, delayMillis), isHealing());
+                    }
+                });
     }
 
     private final class ConnectionOwner implements Connection.Owner {
@@ -431,6 +461,21 @@ public final class PeerManager {
         @Override
         public int getOwnSiteSize() {
             return sites.getOwnSiteSize();
+        }
+
+        @Override
+        public int getSiteSize(Peer peer) {
+            return sites.getSiteSize(peer);
+        }
+
+        @Override
+        public LinkSchedulers getLinkSchedulers() {
+            return linkSchedulers;
+        }
+
+        @Override
+        public int measurePacketRoundTripMillis(long connectionId) {
+            return packetRoundTrips.applyAsInt(connectionId);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.peer;
 
+import org.dunmore.weft.federation.link.BatchInterval;
+
 /**
  * How long the peer of one connection may stay silent. A short timeout replaces a dead neighbor soon. On a congested link
  * or a busy host it would close working connections, whose replacements add to the load, so it follows the delays seen.
@@ -26,6 +28,7 @@ final class ResponseTimeout {
     private static final long MAX_INITIAL_SLACK_MILLIS = 15_000;
     private static final long FAST_LINK_BYTES_PER_SECOND = 100_000;
 
+    final BatchInterval batchInterval = new BatchInterval();
     private final PathEstimator path;
     private final long openedMillis;
     private long initialSlackMillis;
@@ -42,6 +45,11 @@ final class ResponseTimeout {
         recordLateness(path.getRoundTripMillis(), now);
     }
 
+    /** Returns the time within which this server responds. */
+    long getAcknowledgeDelayMillis(long now) {
+        return Math.max(ACKNOWLEDGE_DELAY_MILLIS, batchInterval.getOwnDelayMillis(now));
+    }
+
     long getTimeoutMillis(long now) {
         return MIN_TIMEOUT_MILLIS + 4L * path.getRoundTripMillis() + getTotalSlackMillis(now);
     }
@@ -53,12 +61,15 @@ final class ResponseTimeout {
 
     /** Like {@link #getOverdueMillis}, but with only the slack of the delays that were measured. */
     long getLateMillis(long now) {
-        return MIN_OVERDUE_MILLIS + path.getExpectedRoundTripMillis(now) + getSlackMillis(now);
+        return MIN_OVERDUE_MILLIS
+                + path.getExpectedRoundTripMillis(now)
+                + getSlackMillis(now)
+                + batchInterval.getToleranceMillis(now);
     }
 
     private long getTotalSlackMillis(long now) {
         long initialMillis = path.isWan() ? computeDecay(initialSlackMillis, now - openedMillis) : 0;
-        return Math.max(initialMillis, getSlackMillis(now));
+        return Math.max(initialMillis, getSlackMillis(now)) + 2L * batchInterval.getToleranceMillis(now);
     }
 
     /** Returns a multiple of how late responses have repeatedly been. A short cut delays one, and raises this little. */
@@ -79,7 +90,7 @@ final class ResponseTimeout {
 
     /** Records that a response came {@code delayMillis} after its request. */
     void recordResponse(long delayMillis, long now) {
-        recordLateness(delayMillis - ACKNOWLEDGE_DELAY_MILLIS, now);
+        recordLateness(delayMillis - Math.max(ACKNOWLEDGE_DELAY_MILLIS, batchInterval.getToleranceMillis(now)), now);
     }
 
     private void recordLateness(long roundTripMillis, long now) {

@@ -15,6 +15,7 @@ import org.dunmore.weft.federation.wire.Message;
 public final class SendBatch {
     private static final int BATCHES_PER_ROUND_TRIP = 4;
     private static final long MAX_STREAM_DELAY_MILLIS = 200;
+    private static final int MAX_MESSAGE_COUNT = 256;
 
     private final Connection connection;
     private final Scheduler scheduler;
@@ -49,17 +50,20 @@ public final class SendBatch {
         }
     }
 
-    /** Sends {@code message} within {@code maxDelayMillis}. The caller limits how many it adds in that time. */
+    /** Sends {@code message} within {@code maxDelayMillis}. */
     public void addMessage(Message message, long maxDelayMillis) {
         messages.add(message);
-        limitDelay(maxDelayMillis);
+        limitDelay(
+                messages.size() < MAX_MESSAGE_COUNT
+                        ? Math.max(maxDelayMillis, connection.getBatchDelayMillis(message))
+                        : 0);
     }
 
     void releaseOutput() {
         lastOutputMillis = scheduler.getNow();
         if (deadlineMillis != Scheduler.NEVER) {
             deadlineMillis = Scheduler.NEVER;
-            messages.forEach(connection::sendMessage);
+            messages.forEach(connection::sendAtOnce);
             messages.clear();
             streams.forEach(connection::scheduleOutbound);
             streams.clear();

@@ -25,6 +25,7 @@ public final class SiteMap {
 
     private final String serverName;
     private final Map<String, Capacity> capacities = new HashMap<>();
+    private final Map<String, Integer> remoteSiteSizes = new HashMap<>();
     private String ownSiteName;
     private int ownSiteSize = 1;
 
@@ -77,6 +78,11 @@ public final class SiteMap {
         return ownSiteSize;
     }
 
+    /** Returns how many servers are known to be at the site of {@code peer}. */
+    int getSiteSize(Peer peer) {
+        return peer.isShared() ? remoteSiteSizes.getOrDefault(peer.getSite(), 1) : ownSiteSize;
+    }
+
     /**
      * Names the site after the least server name that a connected local peer uses for it, and returns whether that
      * changed the name. A name is passed over if {@code findPeer} does not know it or shows it to be at another site.
@@ -85,7 +91,11 @@ public final class SiteMap {
         String formerName = ownSiteName;
         ownSiteName = serverName;
         ownSiteSize = 1;
+        remoteSiteSizes.clear();
         for (Peer peer : peers) {
+            if (peer.getDistanceClass() != 0) {
+                remoteSiteSizes.merge(peer.getSite(), 1, Integer::sum);
+            }
             peer.setReportsOwnSite(peer.reportedSiteName.equals(formerName));
             if (peer.getDistanceClass() == 0 && !peer.getName().equals(serverName)) {
                 ownSiteSize++;

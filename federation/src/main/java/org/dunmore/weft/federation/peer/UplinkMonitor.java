@@ -173,7 +173,11 @@ final class UplinkMonitor {
                     saturatedPeerCount++;
                     saturatedSites.put(peer.getSite(), now);
                 }
-                long delayMillis = Math.min(MAX_OVERLOAD_DELAY_MILLIS, peer.path.getRecentQueueDelayMillis(now));
+                // The link's scheduler keeps the queue short, so the batch interval shows what a queue otherwise would.
+                long delayMillis = Math.clamp(
+                        peer.path.getRecentQueueDelayMillis(now),
+                        peer.connection == null ? 0 : peer.connection.getBatchIntervalMillis() / 2,
+                        MAX_OVERLOAD_DELAY_MILLIS);
                 if (delayMillis > Math.max(MIN_OVERLOAD_DELAY_MILLIS, 2L * peer.getMinRoundTripMillis())) {
                     overloadDelays.merge(peer.getSite(), delayMillis, Math::max);
                 }

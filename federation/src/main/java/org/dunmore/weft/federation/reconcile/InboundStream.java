@@ -122,6 +122,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private int bufferedBytes;
     private int uncreditedBytes;
     private int withheldBytes;
+    private int creditedWindowBytes;
     private boolean rampsCredit;
     private int queuedEventCount;
     private boolean lastPackUseful = true;
@@ -156,6 +157,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
         lastChunkMillis = openedMillis;
         byteRate = new RateMeter(openedMillis);
+        creditedWindowBytes = getWindowBytes();
         judge = new StreamJudge(local, link);
         excludedPackByteCount = buffers.getPackByteCount(connection);
     }
@@ -164,7 +166,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     int getWindowBytes() {
         return Math.clamp(
                 MIN_WINDOW_BYTES
-                        + (long) WINDOW_BYTES_PER_MILLISECOND * link.getPeer().getRoundTripMillis(),
+                        + (long) WINDOW_BYTES_PER_MILLISECOND * link.getPeer().getEndToEndRoundTripMillis(),
                 MIN_WINDOW_BYTES,
                 MAX_WINDOW_BYTES);
     }
@@ -192,10 +194,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     void receiveChunk(PackChunk chunk) {
         int end = chunk.offset() + chunk.bytes().length;
-        int minLength = chunk.packLength() > PackChunk.MAX_BYTES ? PackChunk.MIN_BYTES : PackChunk.MAX_BYTES;
         if (end == chunk.offset()
                 || end > chunk.packLength()
-                || (end < chunk.packLength() && chunk.bytes().length < minLength)) {
+                || (end < chunk.packLength() && chunk.bytes().length < PackChunk.MIN_GRANTED_BYTES)) {
             throw new MalformedDataException(
                     "chunk of " + chunk.bytes().length + " bytes is too short or exceeds its pack");
         }
@@ -235,7 +236,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Releases the buffers, and returns the received part of a pack from which another stream can resume. */
     byte @Nullable [] close() {
-        byte[] prefix = partialPack != null && partialPack.size() > 0 && items.isEmpty()
+        // An earlier release would send the rest of a shorter pack between the chunks of another.
+        byte[] prefix = partialPack != null
+                        && partialPack.size() > 0
+                        && partialPackLength > PackChunk.MAX_BYTES
+                        && items.isEmpty()
                 ? partialPack.toByteArray()
                 : resumedPrefix;
         endPartialPack();
@@ -508,6 +513,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private void returnCredit(Item item) {
         uncreditedBytes += item.credited ? 0 : item.bytes.length;
         item.credited = true;
+        int growthBytes = Math.max(0, getWindowBytes() - creditedWindowBytes);
+        creditedWindowBytes += growthBytes;
+        uncreditedBytes += growthBytes;
         if (uncreditedBytes >= MIN_CREDIT_BYTES) {
             connection.sendMessage(new Credit(local.room().getId(), id, uncreditedBytes));
             uncreditedBytes = 0;
@@ -517,7 +525,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private void recordProgress(PackChunk chunk) {
         boolean wasLargeGap = largeGap;
         backlogCount = chunk.backlogCount();
-        boolean hasMore = backlogCount > 0 || chunk.offset() + chunk.bytes().length < chunk.packLength();
+        boolean hasMore = backlogCount > 0
+                || (chunk.packLength() > PackChunk.MAX_BYTES
+                        && chunk.offset() + chunk.bytes().length < chunk.packLength());
         largeGap = hasMore
                 && (wasLargeGap || chunk.packLength() >= PackSizes.MIN_GAP_PACK_BYTES)
                 && (backlogCount > 0 || link.getPeer().isShared());

@@ -18,6 +18,7 @@ import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.ServingGuard;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.catchup.GapSize;
+import org.dunmore.weft.federation.link.OutboundWork;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
@@ -88,6 +89,11 @@ final class OutboundStream implements Connection.StreamWorker {
     private int pendingOffset;
     private int pendingBacklogCount;
     private boolean acceptsModel;
+    private int meanEventBytes;
+
+    /** Set from the start of a gap until the stream has sent all that it holds. */
+    private boolean sendsGap;
+
     private boolean caughtUp;
     private boolean closed;
 
@@ -144,15 +150,37 @@ final class OutboundStream implements Connection.StreamWorker {
         if (!hasWork()) {
             return;
         }
-        if (caughtUp
-                && pendingPack == null
-                && !GapSize.isLarge(room, cursor)
-                && local.getNow() - fetchScheduler.getLastGapPackMillis()
-                        > connection.getPeer().getPeriodMillis()) {
+        if (pendingPack == null && isFollowing()) {
             connection.getBatch().addStream(this);
         } else {
             connection.scheduleOutbound(this);
         }
+    }
+
+    /** Returns whether the unsent events are new ones, as opposed to a gap that this server holds or passes on. */
+    private boolean isFollowing() {
+        return caughtUp
+                && !GapSize.isLarge(room, cursor)
+                && local.getNow() - fetchScheduler.getLastGapPackMillis()
+                        > connection.getPeer().getPeriodMillis();
+    }
+
+    @Override
+    public int getPriority() {
+        int unsentCount = Math.max(0, (hasStaleRights() ? local.sendLimit().getSendableLength() : getLimit()) - cursor);
+        boolean awaitsOtherPack =
+                pendingPack == null && unsentCount > MAX_INTERLEAVED_EVENT_COUNT && connection.isChunking();
+        sendsGap |= pendingPack != null || awaitsOtherPack || !isFollowing();
+        if (!sendsGap) {
+            return LIVE;
+        }
+        int missingCount = Math.min(unsentCount, holdings.getEvents().countMissing());
+        if (meanEventBytes == 0 && missingCount > 0) {
+            meanEventBytes = GapSize.TYPICAL_EVENT_BYTES + GapSize.estimateEventBytes(room, missingCount);
+        }
+        long remainingBytes =
+                (long) missingCount * meanEventBytes + (pendingPack == null ? 0 : pendingPack.length - pendingOffset);
+        return OutboundWork.getGapPriority(Math.max(remainingBytes, awaitsOtherPack ? PackChunk.MAX_BYTES : 0));
     }
 
     /** Returns whether small packs are live events, for a link on which bytes are scarce. */
@@ -206,6 +234,10 @@ final class OutboundStream implements Connection.StreamWorker {
         }
         if (pendingPack != null) {
             cost += sendChunk(pendingPack);
+        }
+        if (pendingPack == null && !compacting && cursor >= getLimit()) {
+            sendsGap = false;
+            meanEventBytes = 0;
         }
         if (pendingPack == null && !compacting && cursor >= getLimit() && isStatusDue()) {
             caughtUp = true;
@@ -416,6 +448,7 @@ final class OutboundStream implements Connection.StreamWorker {
     private void startPack(byte[] bytes, int limit) {
         int eventCount = PackCodec.readEventCount(bytes);
         creditBytes -= bytes.length;
+        meanEventBytes = Math.ceilDiv(bytes.length, eventCount);
         pendingPack = bytes;
         pendingOffset = resumePoint != null && resumePoint.isPrefixOf(bytes) ? resumePoint.length() : 0;
         if (resumePoint != null) {
@@ -438,11 +471,11 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     private long sendChunk(byte[] bytes) {
-        if (bytes.length > PackChunk.MAX_BYTES && !connection.tryStartChunking(this)) {
+        int chunkBytes = connection.getChunkBytes(bytes.length, pendingOffset);
+        if (chunkBytes < bytes.length && !connection.tryStartChunking(this)) {
             return 1;
         }
-        int chunkBytes = bytes.length > PackChunk.MAX_BYTES ? connection.getChunkBytes() : PackChunk.MAX_BYTES;
-        int end = Math.min(bytes.length, pendingOffset + chunkBytes);
+        int end = pendingOffset + chunkBytes;
         connection.sendMessage(new PackChunk(
                 request.streamId(),
                 pendingBacklogCount,

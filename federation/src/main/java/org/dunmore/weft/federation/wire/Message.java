@@ -189,8 +189,11 @@ public sealed interface Message {
     record PackChunk(int streamId, int backlogCount, int packLength, int offset, byte[] bytes) implements Message {
         /** Fits one TLS record. */
         public static final int MAX_BYTES = 16_000;
-        /** Only a pack's last chunk may be shorter. It takes an eighth of a second at 256 kbit/s. */
+        /** A peer without {@link LinkMessage#FEATURE} accepts a shorter chunk only as the last of its pack. */
         public static final int MIN_BYTES = 4000;
+
+        /** The same limit for a peer with that feature. */
+        public static final int MIN_GRANTED_BYTES = 1000;
     }
 
     /**
@@ -447,6 +450,7 @@ public sealed interface Message {
 
     /** A message about device records or to-device batches. */
     record Mailbox(MailboxMessage body) implements Message {}
+    record LinkControl(LinkMessage body) implements Message {}
 
     /** A message that sets up or carries a relayed connection. */
     record Relay(RelayMessage body) implements Message {}

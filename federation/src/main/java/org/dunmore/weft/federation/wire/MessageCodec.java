@@ -191,6 +191,7 @@ public final class MessageCodec {
             }
             case Message.ServerLog m -> LogCodec.encode(m.body(), out);
             case Message.Mailbox m -> MailboxCodec.encode(m.body(), out);
+            case Message.LinkControl m -> LinkCodec.encode(m.body(), out);
             case Message.Media m -> MediaCodec.encode(m.body(), out);
             case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
@@ -284,6 +285,8 @@ public final class MessageCodec {
                         ErasureEvents.readProofList(in),
                         in.readVarint());
             case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
+            case LinkCodec.REPORT, LinkCodec.GRANT, LinkCodec.RECEIPT, LinkCodec.INTERVAL ->
+                new Message.LinkControl(LinkCodec.decode(type, in));
             case 71 -> new Message.Busy(in.readVarint(), in.readVarint());
             case 8 -> new Query(in.readVarint(), in.readSizedBytes(Query.MAX_BYTES, "query length"));
             case 9 -> new Response(in.readVarint(), in.readSizedBytes(Response.MAX_BYTES, "response length"));

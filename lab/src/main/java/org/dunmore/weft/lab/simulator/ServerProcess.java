@@ -75,6 +75,10 @@ public final class ServerProcess implements TimeSource {
         disk = new SimulatedDisk(store, cpu, server.pageCacheBytes);
         node = new Node(identity, Identities.AUTHORITY.getTrustRoot(), settings, disk, this, random.split());
         node.setWorkerCount(server::getWorkerCount);
+        node.setPacketRoundTrips(id -> {
+            SimulatedConnection connection = connectionsById.get(id);
+            return connection == null ? -1 : connection.socket.getRoundTripMillis();
+        });
         node.getRooms().setCoroutineFactory(ThreadCoroutine::new);
         views = new ViewRegistry(disk, node.getRooms());
         eraser = node.startEraser(views::getView, simulation.getErasureQuarantine());

@@ -1,0 +1,156 @@
+package org.dunmore.weft.federation.link;
+
+import java.util.ArrayDeque;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/**
+ * How many bulk bytes one server may have in flight in one direction of a link. Each sample scales the window to the
+ * size at which the link's queue would have its target delay. All servers on a link see the same delay and scale by the
+ * same factor, so their sum is right however many they are. See docs/link-scheduler.md.
+ */
+final class DelayWindow {
+    /** The bulk bytes that fit one packet with their chunk header, their report and TLS's overhead. */
+    static final int PACKET_BYTES = 1380;
+
+    private static final int MAX_BYTES = 16 << 20;
+    private static final int MAX_INITIAL_BYTES = 10 * PACKET_BYTES;
+    private static final int BACKLOG_PER_INITIAL_BYTE = 32;
+    private static final int GRANTS_PER_WINDOW = 4;
+    private static final int MIN_TARGET_MILLIS = 50;
+    private static final int MIN_ESTIMATE_COUNT = 3;
+    private static final double PACING_GAIN = 1.25;
+    private static final double STARTUP_PACING_GAIN = 3;
+
+    /** The least initial window takes about this long at 8 kbit/s. */
+    private static final long INITIAL_GRANT_TIMEOUT_MILLIS = 4000;
+
+    /** Limits the estimate from a short burst, which an error in the least round trip can make arbitrarily high. */
+    private static final double MAX_BURST_GAIN_PER_PACKET = 3;
+
+    /** After this many round trips above the target, the window is halved once to find the delay that it does not cause. */
+    private static final int DRAIN_INTERVAL_ROUND_TRIPS = 8;
+
+    /**
+     * The measurement of one grant.
+     *
+     * @param inFlightBytes the part of the window that was in use once the grant was issued
+     * @param burstBytes the bytes of this grant and of those that were issued with it
+     * @param burstDelayMillis how much longer than the least round trip that burst took
+     * @param roundTripMillis the round trip of its last byte, if possible without the time in sockets
+     * @param queueMillis how much longer its last byte took than an empty link needs for a small packet
+     */
+    record Sample(
+            int inFlightBytes,
+            int burstBytes,
+            long burstDelayMillis,
+            long roundTripMillis,
+            long minRoundTripMillis,
+            long queueMillis) {}
+
+    private record Estimate(long millis, long windowBytes, long roundTripMillis) {}
+
+    private final ArrayDeque<Estimate> estimates = new ArrayDeque<>();
+    private int windowBytes;
+    private long linkRoundTripMillis;
+    private long targetMillis;
+    private boolean starting = true;
+    private int lateSampleCount;
+    private long lastQueuedMillis = Scheduler.DISTANT_PAST;
+    private long lastOnTargetMillis;
+    private long lastLossMillis = Scheduler.DISTANT_PAST;
+
+    /** The delay that other traffic or a longer route causes. Yielding to it would stop the transfer. */
+    private long baselineMillis;
+
+    private long drainEndMillis = Scheduler.DISTANT_PAST;
+    private long drainSamplesEndMillis = Scheduler.DISTANT_PAST;
+
+    DelayWindow(int backlogBytes, long now) {
+        windowBytes = getInitialBytes(backlogBytes);
+        lastOnTargetMillis = now;
+    }
+
+    /** Returns what may be sent before any measurement. Many servers have small gaps at once, and few have large ones. */
+    static int getInitialBytes(int backlogBytes) {
+        return Math.clamp(backlogBytes / BACKLOG_PER_INITIAL_BYTE, 2 * PACKET_BYTES, MAX_INITIAL_BYTES);
+    }
+
+    int getBytes(long now) {
+        return now < drainEndMillis ? windowBytes / 2 : windowBytes;
+    }
+
+    /** Returns the size of a grant, in whole packets. Each grant costs a small packet in the other direction. */
+    int getGrantBytes() {
+        return Math.ceilDiv(windowBytes, GRANTS_PER_WINDOW * PACKET_BYTES) * PACKET_BYTES;
+    }
+
+    /** Returns this server's share of the link, or infinity until the window has filled the link. */
+    double getBytesPerSecond() {
+        return starting ? Double.POSITIVE_INFINITY : 1000.0 * windowBytes / linkRoundTripMillis;
+    }
+
+    /** Returns whether the latest samples show a queue, which keeps the link busy while some grants are late. */
+    boolean hasStandingQueue(long now) {
+        return lateSampleCount >= MIN_ESTIMATE_COUNT
+                && now - lastOnTargetMillis > linkRoundTripMillis
+                && now - estimates.getLast().millis < getGrantTimeoutMillis();
+    }
+
+    /** Returns the age at which a grant probably waits for a retransmission. */
+    long getGrantTimeoutMillis() {
+        return estimates.isEmpty() ? INITIAL_GRANT_TIMEOUT_MILLIS : 5 * linkRoundTripMillis / 4 + targetMillis;
+    }
+
+    /** Returns the time from a grant of {@code byteCount} to the next. The initial window is one burst. */
+    double getPacingMillis(int byteCount) {
+        return (double) byteCount * linkRoundTripMillis / windowBytes / (starting ? STARTUP_PACING_GAIN : PACING_GAIN);
+    }
+
+    void recordSample(Sample sample, long now) {
+        long roundTripMillis = sample.roundTripMillis;
+        baselineMillis = Math.min(baselineMillis, sample.queueMillis);
+        if (now < drainSamplesEndMillis) {
+            return;
+        }
+        if (sample.queueMillis > linkRoundTripMillis) {
+            lastLossMillis = now;
+        }
+        long queueMillis = sample.queueMillis - baselineMillis;
+        targetMillis = MIN_TARGET_MILLIS + sample.minRoundTripMillis / 4;
+        if (queueMillis > targetMillis / 2) {
+            lastQueuedMillis = now;
+        }
+        lateSampleCount = queueMillis > targetMillis ? lateSampleCount + 1 : 0;
+        starting &= lateSampleCount < MIN_ESTIMATE_COUNT;
+        boolean doubles = starting ? lateSampleCount == 0 : now - lastQueuedMillis > roundTripMillis;
+        double gain = doubles ? 2 : Math.max(0.5, 1 + (double) (targetMillis - queueMillis) / roundTripMillis);
+        long estimateBytes = Math.max((long) (sample.inFlightBytes * gain) + PACKET_BYTES, estimateFromBurst(sample));
+        if (queueMillis <= targetMillis) {
+            lastOnTargetMillis = now;
+            estimateBytes = Math.max(estimateBytes, windowBytes);
+        }
+        // A lost packet delays some grants of a round trip, and a queue delays all, so the largest estimate counts.
+        estimates.add(new Estimate(now, estimateBytes, roundTripMillis));
+        while (estimates.size() > MIN_ESTIMATE_COUNT && now - estimates.element().millis > roundTripMillis) {
+            estimates.remove();
+        }
+        windowBytes = Math.clamp(
+                estimates.stream().mapToLong(Estimate::windowBytes).max().orElseThrow(), PACKET_BYTES, MAX_BYTES);
+        linkRoundTripMillis =
+                estimates.stream().mapToLong(Estimate::roundTripMillis).min().orElseThrow();
+        // After losses, retransmissions would keep the queue from draining.
+        if (now - Math.max(lastOnTargetMillis, lastLossMillis) > DRAIN_INTERVAL_ROUND_TRIPS * roundTripMillis) {
+            baselineMillis = sample.queueMillis;
+            drainEndMillis = now + roundTripMillis;
+            drainSamplesEndMillis = drainEndMillis + roundTripMillis;
+            lastOnTargetMillis = drainSamplesEndMillis;
+        }
+    }
+
+    /** The delay of a burst gives a lower bound on the link's rate. Returns half of the window for that rate. */
+    private long estimateFromBurst(Sample sample) {
+        double gain = sample.minRoundTripMillis / 2.0 / (1 + sample.burstDelayMillis);
+        double maxGain = MAX_BURST_GAIN_PER_PACKET * sample.burstBytes / PACKET_BYTES;
+        return starting ? (long) (sample.burstBytes * Math.min(gain, maxGain)) : 0;
+    }
+}

@@ -1,0 +1,30 @@
+package org.dunmore.weft.federation.link;
+
+import org.dunmore.weft.federation.wire.LinkMessage;
+
+/** What scheduling needs from this server's end of one connection. */
+public interface Endpoint {
+    boolean isOverWan();
+
+    /** Returns whether the peer has {@link LinkMessage#FEATURE}. */
+    boolean supportsGrants();
+
+    /** Returns whether so few servers share the peer's end of the link that the peer should schedule what it receives. */
+    boolean isPeerSiteSmaller();
+
+    /** Returns a name that the connections over one link have in common. */
+    String getLinkName();
+
+    int getMinRoundTripMillis();
+
+    /** Returns TCP's smoothed round trip, or -1 for a relayed connection. */
+    int measurePacketRoundTripMillis();
+
+    /** Returns the bytes of all frames that the connection has sent. */
+    long getSentBytes();
+
+    void sendLinkMessage(LinkMessage message);
+
+    /** Reports that {@link BulkSender#hasWork} may have become true. */
+    void wakeSender();
+}

@@ -1,0 +1,164 @@
+package org.dunmore.weft.federation.link;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.jspecify.annotations.Nullable;
+
+/** Divides the window of one direction of one link among this server's connections, the most urgent first. */
+final class LinkScheduler {
+    /** Every grant with this period goes to the flow that has waited longest, since priorities can be a peer's claims. */
+    private static final int FIFO_GRANT_PERIOD = 4;
+
+    /** The windows that one flow may have undelivered. A lost packet holds up two, and all flows together get one more. */
+    private static final int MAX_FLOW_WINDOW_COUNT = 3;
+
+    /** After this many grant timeouts, a grant counts only against its own flow. */
+    private static final int LATE_GRANT_TIMEOUT_COUNT = 6;
+
+    /** The bulk bytes of one connection in this direction. */
+    interface Flow {
+        int getPriority();
+
+        /** Returns the bytes for which the flow still needs grants. */
+        int getDemandBytes();
+
+        /** Returns the bytes of the grants that have not been delivered, however old they are. */
+        long getUndeliveredBytes();
+
+        void acceptGrant(LinkScheduler issuer, Grant grant);
+    }
+
+    /** A part of the window, from its issue until its bytes are delivered or it times out. */
+    static final class Grant {
+        final long issuedMillis;
+
+        // The used part of the window and the flow's undelivered bytes, both including this grant.
+        final int inFlightBytes;
+        final long flowBytes;
+
+        final int burstBytes;
+        long sentMillis;
+        boolean used;
+        int byteCount;
+
+        private Grant(long issuedMillis, int byteCount, int inFlightBytes, int burstBytes, Flow flow) {
+            this.burstBytes = burstBytes;
+            sentMillis = issuedMillis;
+            this.issuedMillis = issuedMillis;
+            this.byteCount = byteCount;
+            this.inFlightBytes = inFlightBytes;
+            flowBytes = flow.getUndeliveredBytes() + byteCount;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final DelayWindow window;
+    private final Alarm alarm;
+
+    /** In the order of their last grants. */
+    private final SequencedSet<Flow> waitingFlows = new LinkedHashSet<>();
+
+    private final SequencedSet<Grant> inFlightGrants = new LinkedHashSet<>();
+    private final SequencedSet<Grant> lateGrants = new LinkedHashSet<>();
+    private long inFlightBytes;
+    private long grantCount;
+    private int burstBytes;
+    private double nextGrantMillis;
+    private long lastGrantMillis;
+
+    LinkScheduler(Scheduler scheduler, int backlogBytes) {
+        this.scheduler = scheduler;
+        lastGrantMillis = scheduler.getNow();
+        window = new DelayWindow(backlogBytes, lastGrantMillis);
+        alarm = new Alarm(scheduler, this::issueGrants);
+    }
+
+    long getLastGrantMillis() {
+        return lastGrantMillis;
+    }
+
+    double getBytesPerSecond() {
+        return window.getBytesPerSecond();
+    }
+
+    void requestGrants(Flow flow) {
+        waitingFlows.add(flow);
+        issueGrants();
+    }
+
+    void removeFlow(Flow flow) {
+        waitingFlows.remove(flow);
+    }
+
+    /** Records that {@code grant} has carried {@code byteCount} bytes, which may be more or fewer than it permitted. */
+    void resizeGrant(Grant grant, int byteCount) {
+        inFlightBytes += inFlightGrants.contains(grant) ? byteCount - grant.byteCount : 0;
+        nextGrantMillis += inFlightGrants.contains(grant) ? window.getPacingMillis(byteCount - grant.byteCount) : 0;
+        grant.byteCount = byteCount;
+        alarm.wakeNow();
+    }
+
+    /** {@code sample} is null if the grant's connection has closed. */
+    void releaseGrant(Grant grant, DelayWindow.@Nullable Sample sample) {
+        inFlightBytes -= inFlightGrants.remove(grant) ? grant.byteCount : 0;
+        lateGrants.remove(grant);
+        if (sample != null) {
+            window.recordSample(sample, scheduler.getNow());
+        }
+        alarm.wakeNow();
+    }
+
+    private void issueGrants() {
+        long now = scheduler.getNow();
+        long timeoutMillis = window.getGrantTimeoutMillis();
+        // The bytes of a late grant have left the link's queue, so a loss or a silent peer does not idle the link.
+        while (!inFlightGrants.isEmpty() && now - inFlightGrants.getFirst().issuedMillis >= timeoutMillis) {
+            lateGrants.add(inFlightGrants.getFirst());
+            inFlightBytes -= inFlightGrants.removeFirst().byteCount;
+        }
+        int windowBytes = window.getBytes(now);
+        // Many late grants show that the link drops packets, and their retransmissions would add to new grants.
+        lateGrants.removeIf(grant -> now - grant.issuedMillis >= LATE_GRANT_TIMEOUT_COUNT * timeoutMillis);
+        long lateBytes = lateGrants.stream().mapToLong(grant -> grant.byteCount).sum();
+        long maxUndeliveredBytes =
+                window.hasStandingQueue(now) ? windowBytes : (MAX_FLOW_WINDOW_COUNT + 1L) * windowBytes;
+        while (inFlightBytes < Math.min(windowBytes, maxUndeliveredBytes - lateBytes)) {
+            Flow flow = selectFlow((long) MAX_FLOW_WINDOW_COUNT * windowBytes);
+            if (flow == null) {
+                return;
+            }
+            if (nextGrantMillis >= now + 1) {
+                alarm.wakeAt((long) nextGrantMillis);
+                return;
+            }
+            int byteCount = Math.min(window.getGrantBytes(), flow.getDemandBytes() + DelayWindow.PACKET_BYTES);
+            inFlightBytes += byteCount;
+            burstBytes = byteCount + (now == lastGrantMillis ? burstBytes : 0);
+            // A late timer does not lower the rate.
+            nextGrantMillis = Math.max(nextGrantMillis, now - window.getPacingMillis(byteCount) / 2)
+                    + window.getPacingMillis(byteCount);
+            Grant grant = new Grant(now, byteCount, (int) Math.min(inFlightBytes, windowBytes), burstBytes, flow);
+            inFlightGrants.add(grant);
+            waitingFlows.addLast(flow);
+            grantCount++;
+            lastGrantMillis = now;
+            flow.acceptGrant(this, grant);
+        }
+        alarm.wakeAt((inFlightGrants.isEmpty() ? now : inFlightGrants.getFirst().issuedMillis) + timeoutMillis);
+    }
+
+    private @Nullable Flow selectFlow(long maxUndeliveredBytes) {
+        waitingFlows.removeIf(flow -> flow.getDemandBytes() <= 0);
+        boolean isFifoTurn = grantCount % FIFO_GRANT_PERIOD == FIFO_GRANT_PERIOD - 1;
+        Flow selected = null;
+        for (Flow flow : waitingFlows) {
+            if (flow.getUndeliveredBytes() < maxUndeliveredBytes
+                    && (selected == null || (!isFifoTurn && flow.getPriority() < selected.getPriority()))) {
+                selected = flow;
+            }
+        }
+        return selected;
+    }
+}

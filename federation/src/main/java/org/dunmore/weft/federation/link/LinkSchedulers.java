@@ -1,0 +1,47 @@
+package org.dunmore.weft.federation.link;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/** The schedulers of one server, for each direction of each link that carries bulk bytes. */
+public final class LinkSchedulers {
+    /** After this time without a grant, a link's window is no longer trusted. */
+    private static final long IDLE_TIMEOUT_MILLIS = 20_000;
+
+    private record Key(String linkName, boolean inbound) {}
+
+    final Scheduler scheduler;
+    private final Map<Key, LinkScheduler> schedulers = new HashMap<>();
+
+    public LinkSchedulers(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Returns this server's share of the slower direction of a link, or infinity unless bulk bytes have lately filled it. */
+    public double getBytesPerSecond(String linkName) {
+        return Stream.of(true, false)
+                .flatMap(inbound -> Stream.ofNullable(schedulers.get(new Key(linkName, inbound))))
+                .filter(link -> !isIdle(link))
+                .mapToDouble(LinkScheduler::getBytesPerSecond)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** {@code backlogBytes} sets the initial window if the link was idle. */
+    LinkScheduler getScheduler(String linkName, boolean inbound, int backlogBytes) {
+        Key key = new Key(linkName, inbound);
+        LinkScheduler link = schedulers.get(key);
+        if (link == null || isIdle(link)) {
+            schedulers.values().removeIf(this::isIdle);
+            link = new LinkScheduler(scheduler, backlogBytes);
+            schedulers.put(key, link);
+        }
+        return link;
+    }
+
+    private boolean isIdle(LinkScheduler link) {
+        return scheduler.getNow() - link.getLastGrantMillis() > IDLE_TIMEOUT_MILLIS;
+    }
+}

@@ -1,0 +1,19 @@
+package org.dunmore.weft.federation.link;
+
+import org.dunmore.weft.federation.admission.FairQueue;
+
+/** A stream of frames that competes with the others of its connection, and with other connections for their link. */
+public interface OutboundWork extends FairQueue.Worker {
+    /** The priority of control messages and live events, which wait for no grant. */
+    int LIVE = 0;
+
+    /** Returns {@link #LIVE}, or the remaining bytes of a gap. Lower is more urgent. Only a connection over a WAN asks. */
+    default int getPriority() {
+        return LIVE;
+    }
+
+    /** Returns the priority of a gap, which orders gaps by their {@code remainingBytes}. */
+    static int getGapPriority(long remainingBytes) {
+        return Math.clamp(remainingBytes, LIVE, Integer.MAX_VALUE / 2);
+    }
+}

@@ -1,0 +1,43 @@
+package org.dunmore.weft.federation.link;
+
+/**
+ * Divides the queue delay of one connection's round trips between its two directions, so that a full uplink does not
+ * throttle the downlink. As in NTP, each exchange bounds the offset of the peer's monotonic clock, and the bounds
+ * are intersected. A false clock only moves delay from one direction to the other.
+ */
+final class QueueDelayMeter {
+    /**
+     * The measurement of one exchange. The round trip is the sum of the other values.
+     *
+     * @param unattributedMillis the delay that every exchange has had in one direction or the other
+     */
+    record Delays(long roundTripMillis, long minRoundTripMillis, long outboundMillis, long inboundMillis, long unattributedMillis) {
+        /**
+         * Estimates the delay of one direction. A server schedules what it receives only in a camp, whose uplink is the
+         * likelier cause of an unattributed delay, so such a delay alone never shrinks that window.
+         */
+        long estimateQueueMillis(boolean inbound) {
+            return inbound
+                    ? inboundMillis + Math.min(unattributedMillis / 2, minRoundTripMillis / 8)
+                    : outboundMillis + unattributedMillis / 2;
+        }
+    }
+
+    // Bounds on the peer's clock at an arrival minus this clock at the departure, if there is no queue.
+    private long minOffsetMillis = Long.MIN_VALUE;
+    private long maxOffsetMillis = Long.MAX_VALUE;
+    private long minSampleMillis = Long.MAX_VALUE;
+
+    /** Measures a message that left at {@code sentMillis}, and was answered at {@code peerClockMillis}. */
+    Delays measureExchange(long sentMillis, int peerClockMillis, long now, int pathRoundTripMillis) {
+        long roundTripMillis = Math.max(1, now - sentMillis);
+        minSampleMillis = Math.min(minSampleMillis, roundTripMillis);
+        long minRoundTripMillis = Math.clamp(pathRoundTripMillis, 0, minSampleMillis);
+        long queueMillis = roundTripMillis - minRoundTripMillis;
+        long offsetMillis = (int) (peerClockMillis - sentMillis);
+        // Clamping intersects the intervals, and follows the newer one if drift has separated them.
+        minOffsetMillis = Math.clamp(minOffsetMillis, offsetMillis - queueMillis, offsetMillis);
+        maxOffsetMillis = Math.clamp(maxOffsetMillis, offsetMillis - queueMillis, offsetMillis);
+        return new Delays(roundTripMillis, minRoundTripMillis, offsetMillis - maxOffsetMillis, minOffsetMillis - offsetMillis + queueMillis, maxOffsetMillis - minOffsetMillis);
+    }
+}

@@ -1,0 +1,73 @@
+package org.dunmore.weft.federation.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The least round trip is 600 ms, so the target delay is 200 ms. */
+class DelayWindowTest {
+    private static final int INITIAL_BYTES = 13_800;
+
+    private final DelayWindow window = new DelayWindow(Integer.MAX_VALUE, 0);
+    private long now;
+
+    @ParameterizedTest
+    @CsvSource({"0, 2760", "160000, 5000", "100000000, 13800"})
+    void initialWindowFollowsTheBacklog(int backlogBytes, int expectedBytes) {
+        assertThat(DelayWindow.getInitialBytes(backlogBytes)).isEqualTo(expectedBytes);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+            doubles below the target              | 0 100 200      | 28980
+            scales to the target                  | 400 400 400    | 12420
+            at most halves                        | 5000 5000 5000 | 8280
+            ignores grants behind a lost packet   | 0 900 700      | 28980
+            """)
+    void windowFollowsTheQueueDelays(String name, String queueDelays, int expectedBytes) {
+        for (String queueMillis : queueDelays.split(" ", -1)) {
+            recordSample(INITIAL_BYTES, Integer.parseInt(queueMillis));
+        }
+
+        assertThat(window.getBytes(now)).as(name).isEqualTo(expectedBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"13800, 14, 276000", "13800, 199, 28980", "13800, 0, 414000", "1380, 0, 28980"})
+    void firstBurstSetsHalfOfTheMeasuredWindow(int burstBytes, int delayMillis, int expectedBytes) {
+        window.recordSample(new DelayWindow.Sample(INITIAL_BYTES, burstBytes, delayMillis, 600, 600, 0), now);
+
+        assertThat(window.getBytes(now)).isEqualTo(expectedBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30", "250", "1250"})
+    void windowFillsALinkWithAShortQueue(int bytesPerMillisecond) {
+        for (int index = 0; index < 600; index++) {
+            int queueMillis = Math.max(0, window.getBytes(now) / bytesPerMillisecond - 600);
+            if (index > 100) {
+                assertThat(queueMillis).isLessThan(400);
+                assertThat(window.getBytes(now + 2000)).isGreaterThan(600 * bytesPerMillisecond);
+            }
+
+            recordSample(window.getBytes(now), queueMillis);
+            now += 250;
+        }
+    }
+
+    @Test
+    void windowRecoversFromADelayThatItDoesNotCause() {
+        for (; now < 30_000; now += 400) {
+            recordSample(window.getBytes(now), 1000);
+        }
+
+        assertThat(window.getBytes(now)).isGreaterThan(10 * INITIAL_BYTES);
+    }
+
+    private void recordSample(int inFlightBytes, int queueMillis) {
+        window.recordSample(
+                new DelayWindow.Sample(inFlightBytes, 0, queueMillis, 600L + queueMillis, 600, queueMillis), now);
+    }
+}
