@@ -26,7 +26,11 @@ final class PathEstimator {
     private boolean withinSite;
     private long steadyPingMillis;
     private int steadyPingCount;
-    private int proxiedRoundTripMillis;
+
+    // The pongs since the last handshake.
+    private int pongCount;
+    private int minPongMillis;
+
     private long lastQueuedMillis = Scheduler.DISTANT_PAST;
     private long lastQueueDelayMillis;
     private int roundTripMillis = -1;
@@ -55,6 +59,7 @@ final class PathEstimator {
         boolean newRoute = leftSite || (needsHandshakeSample() && isSimilar(millis, steadyPingMillis));
         steadyPingCount = 0;
         pongRoundTripMillis = Long.MAX_VALUE;
+        pongCount = 0;
         roundTripMillis = millis;
         minRoundTripMillis = minRoundTripMillis < 0 || newRoute ? millis : Math.min(minRoundTripMillis, millis);
         recordQueue(millis, now);
@@ -71,8 +76,7 @@ final class PathEstimator {
             steadyPingCount = isSimilar(millis, steadyPingMillis) ? steadyPingCount + 1 : 1;
             steadyPingMillis = millis;
         }
-        proxiedRoundTripMillis =
-                (int) Math.min(millis, steadyPingCount > 1 ? MAX_QUEUE_DELAY_MILLIS : proxiedRoundTripMillis);
+        minPongMillis = (int) Math.min(millis, pongCount++ == 0 ? MAX_QUEUE_DELAY_MILLIS : minPongMillis);
     }
 
     /** Ends the need for a handshake sample until further pings renew it. */
@@ -174,10 +178,10 @@ final class PathEstimator {
 
     /**
      * Returns the round trip of a message and its response. Behind a proxy that terminates TCP, a handshake measures only
-     * the path to the proxy, and steady pings show the rest.
+     * the path to the proxy, and the fastest ping shows the rest.
      */
     int getEndToEndRoundTripMillis() {
-        return Math.max(roundTripMillis, proxiedRoundTripMillis);
+        return Math.max(roundTripMillis, pongCount > 1 ? minPongMillis : 0);
     }
 
     /** Returns the least round trip of the present route, or -1 before the first sample. */

@@ -519,6 +519,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (uncreditedBytes >= MIN_CREDIT_BYTES) {
             connection.sendMessage(new Credit(local.room().getId(), id, uncreditedBytes));
             uncreditedBytes = 0;
+            if (items.isEmpty() && backlogCount > 0 && !link.getPeer().isOverWan()
+                    && local.getNow() - openedMillis > SLOW_PACK_MILLIS) {
+                // The import has no input, so a proxy may hide a round trip that needs more credit.
+                connection.measureQueueDelay();
+            }
         }
     }
 

@@ -290,6 +290,12 @@ final class RoomFetcher implements Subscription.Listener {
         long idleSinceMillis = Math.max(subscription.getIdleSinceMillis(), subscription.getDelayEndMillis());
         if (now - Math.max(missingSinceMillis, idleSinceMillis)
                 > periodCount * link.getPeer().getPeriodMillis()) {
+            Connection connection = requireNonNull(link.getState().getConnection());
+            if (link.getPeer().isOverWan() && !connection.wasHeardSince(now - 2 * link.getPeer().getPeriodMillis())) {
+                // A cut explains the idle stream as well, so the peer must first show that it is reachable.
+                connection.checkAlive(0);
+                return;
+            }
             subscription.resynchronizeStream("announced events that it did not deliver");
             if (link.getState().isSuspended()) {
                 link.getState().announcedTips.retainLastTips(now);
