@@ -13,13 +13,13 @@ final class QueueDelayMeter {
      */
     record Delays(long roundTripMillis, long minRoundTripMillis, long outboundMillis, long inboundMillis, long unattributedMillis) {
         /**
-         * Estimates the delay of one direction. A server schedules what it receives only in a camp, whose uplink is the
-         * likelier cause of an unattributed delay, so such a delay alone never shrinks that window.
+         * Estimates the delay of one direction. An unattributed delay of up to a round trip may be a transfer in the other
+         * direction, so it shrinks no window. A longer one shows a thin link, which is an uplink more often than not.
          */
         long estimateQueueMillis(boolean inbound) {
-            return inbound
-                    ? inboundMillis + Math.min(unattributedMillis / 2, minRoundTripMillis / 8)
-                    : outboundMillis + unattributedMillis / 2;
+            long maxShareMillis =
+                    minRoundTripMillis / 8 + (inbound ? 0 : Math.max(0, unattributedMillis - minRoundTripMillis));
+            return (inbound ? inboundMillis : outboundMillis) + Math.min(unattributedMillis / 2, maxShareMillis);
         }
     }
 
