@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The initial window has five grants. */
+/** The initial window has four grants. */
 class LinkSchedulerTest implements TimeSource {
     private long now;
     private final Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
@@ -51,19 +51,19 @@ class LinkSchedulerTest implements TimeSource {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            a short gap goes first                | 900000    | 4000   | bbaaaa
-            a long gap keeps every fourth grant   | 900000    | 100000 | bbabb
-            equal gaps alternate                  | 900000    | 900000 | ababa
+            a short gap goes first                | 900000    | 4000   | baaa
+            a long gap keeps every fourth grant   | 900000    | 100000 | bbba
+            equal gaps alternate                  | 900000    | 900000 | abab
             """)
     void grantsFollowThePriorities(String name, int firstPriority, int secondPriority, String expectedNames) {
         link.requestGrants(new SilentFlow('x', 13_800));
         link.requestGrants(new SilentFlow('a', firstPriority));
         link.requestGrants(new SilentFlow('b', secondPriority));
-        assertThat(grantedNames).hasToString("xxxxx");
+        assertThat(grantedNames).hasToString("xxxx");
 
         runUntil(4000);
 
-        assertThat(grantedNames).as(name).hasToString("xxxxx" + expectedNames);
+        assertThat(grantedNames).as(name).hasToString("xxxx" + expectedNames);
     }
 
     @Test
@@ -73,7 +73,7 @@ class LinkSchedulerTest implements TimeSource {
 
         link.requestGrants(new SilentFlow('a', 900_000));
 
-        assertThat(grantedNames).hasToString("x".repeat(15) + "aaaaa");
+        assertThat(grantedNames).hasToString("x".repeat(10) + "aaaa");
     }
 
     @Override
