@@ -11,7 +11,12 @@ final class QueueDelayMeter {
      *
      * @param unattributedMillis the delay that every exchange has had in one direction or the other
      */
-    record Delays(long roundTripMillis, long minRoundTripMillis, long outboundMillis, long inboundMillis, long unattributedMillis) {
+    record Delays(
+            long roundTripMillis,
+            long minRoundTripMillis,
+            long outboundMillis,
+            long inboundMillis,
+            long unattributedMillis) {
         /**
          * Estimates the delay of one direction. An unattributed delay of up to a round trip may be a transfer in the other
          * direction, so it shrinks no window. A longer one shows a thin link, which is an uplink more often than not.
@@ -38,6 +43,11 @@ final class QueueDelayMeter {
         // Clamping intersects the intervals, and follows the newer one if drift has separated them.
         minOffsetMillis = Math.clamp(minOffsetMillis, offsetMillis - queueMillis, offsetMillis);
         maxOffsetMillis = Math.clamp(maxOffsetMillis, offsetMillis - queueMillis, offsetMillis);
-        return new Delays(roundTripMillis, minRoundTripMillis, offsetMillis - maxOffsetMillis, minOffsetMillis - offsetMillis + queueMillis, maxOffsetMillis - minOffsetMillis);
+        return new Delays(
+                roundTripMillis,
+                minRoundTripMillis,
+                offsetMillis - maxOffsetMillis,
+                minOffsetMillis - offsetMillis + queueMillis,
+                maxOffsetMillis - minOffsetMillis);
     }
 }

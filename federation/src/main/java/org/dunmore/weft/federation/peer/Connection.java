@@ -256,6 +256,11 @@ public final class Connection {
         return Math.max(receiver.getWaitEndMillis(), Math.max(busyEndMillis, reportedBusyEndMillis));
     }
 
+    /** Returns whether the peer responds, and has reported packs that wait for a grant. */
+    public boolean hasWaitingPacks() {
+        return receiver.getWaitEndMillis() > scheduler.getNow() && !isOverdue();
+    }
+
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
     public long getCongestionMillis() {
         return Math.max(liveness.getCongestionMillis(), getBatchIntervalMillis());

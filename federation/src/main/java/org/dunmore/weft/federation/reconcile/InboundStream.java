@@ -303,9 +303,18 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
                 && (receivesFrame || hasQueuedItems() || lastChunkMillis > activeSinceMillis);
     }
 
+    /** An empty backlog would have ended within a round trip, so a stream that expects more is waiting for its turn. */
+    private boolean awaitsGrants() {
+        return connection.hasWaitingPacks()
+                && expectsMore()
+                && lastPackUseful
+                && local.getNow() - openedMillis > 3L * link.getPeer().getMinRoundTripMillis() / 2;
+    }
+
     /** Returns whether the peer claims that a large gap is on its way through this stream. */
     boolean reportsGap() {
-        return link.isCredible() && (isReceivingGap() || (link.getReportedLength() > 0 && link.isTreeEdge()));
+        return link.isCredible()
+                && (isReceivingGap() || awaitsGrants() || (link.getReportedLength() > 0 && link.isTreeEdge()));
     }
 
     /** Returns whether the reported gap crosses a link between sites, here or at the peer, at seconds for a pack. */
@@ -316,7 +325,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (link.getPeer().isShared() && isReceivingGap()) {
             return lastPackSlow || (partialPack != null && local.getNow() - packStartMillis > SLOW_PACK_MILLIS);
         }
-        return link.isTreeEdge() && link.reportsSlowLink();
+        return awaitsGrants() || (link.isTreeEdge() && link.reportsSlowLink());
     }
 
     /** Returns how many events are on their way through this stream, as the peer claims. */
@@ -519,7 +528,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         if (uncreditedBytes >= MIN_CREDIT_BYTES) {
             connection.sendMessage(new Credit(local.room().getId(), id, uncreditedBytes));
             uncreditedBytes = 0;
-            if (items.isEmpty() && backlogCount > 0 && !link.getPeer().isOverWan()
+            if (items.isEmpty()
+                    && backlogCount > 0
+                    && !link.getPeer().isOverWan()
                     && local.getNow() - openedMillis > SLOW_PACK_MILLIS) {
                 // The import has no input, so a proxy may hide a round trip that needs more credit.
                 connection.measureQueueDelay();

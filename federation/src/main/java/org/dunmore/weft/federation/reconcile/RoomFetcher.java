@@ -291,7 +291,8 @@ final class RoomFetcher implements Subscription.Listener {
         if (now - Math.max(missingSinceMillis, idleSinceMillis)
                 > periodCount * link.getPeer().getPeriodMillis()) {
             Connection connection = requireNonNull(link.getState().getConnection());
-            if (link.getPeer().isOverWan() && !connection.wasHeardSince(now - 2 * link.getPeer().getPeriodMillis())) {
+            if (link.getPeer().isOverWan()
+                    && !connection.wasHeardSince(now - 2 * link.getPeer().getPeriodMillis())) {
                 // A cut explains the idle stream as well, so the peer must first show that it is reachable.
                 connection.checkAlive(0);
                 return;

@@ -450,6 +450,7 @@ public sealed interface Message {
 
     /** A message about device records or to-device batches. */
     record Mailbox(MailboxMessage body) implements Message {}
+
     record LinkControl(LinkMessage body) implements Message {}
 
     /** A message that sets up or carries a relayed connection. */

@@ -20,9 +20,17 @@ class QueueDelayMeterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, false, 50", "100, true, 50", "600, false, 75", "800, false, 275", "4000, false, 2000", "4000, true, 75"})
+    @CsvSource({
+        "100, false, 50",
+        "100, true, 50",
+        "600, false, 75",
+        "800, false, 275",
+        "4000, false, 2000",
+        "4000, true, 75"
+    })
     void firstExchangeIsDividedByAssumption(int queueMillis, boolean inbound, int expectedMillis) {
-        assertThat(measureExchange(0, queueMillis, 0).estimateQueueMillis(inbound)).isEqualTo(expectedMillis);
+        assertThat(measureExchange(0, queueMillis, 0).estimateQueueMillis(inbound))
+                .isEqualTo(expectedMillis);
     }
 
     @ParameterizedTest
