@@ -52,6 +52,29 @@ Each row includes those above it. These networks were used for tuning.
 | Late grants stay in the window while a queue stands; intervals of up to 15 s | 118 | 18 | 180 | |
 | Unattributed delay does not throttle the downlink; intervals fall slowly; four grants a window | 100 | 22 | | 13.0 |
 
+## Results
+
+One run each, on a host whose cores were all busy, not alternated. The last column adds compressed control frames, short IDs and the changes to live delivery. Times are in seconds.
+
+| Network | Before | Scheduler | A waiting stream is reported as a gap | With the other changes |
+|---|---|---|---|---|
+| `camps`, real servers (its `alert` rooms) | 241 (169) | 154 (45) | | 126 (42) |
+| `NarrowbandTest`, seeds 1 to 8 (bound 130) | over 300 on seed 1 | | | 129, 116, 114, 117, 124, 136, 118, 187 |
+| `sweep --camps`, seed 1 | 108 | 53 | | 46 |
+| Seed 2 | 65 | 72 | 73 | 70 |
+| Seed 3 | 2.1 | 1.7 | | 2.0 |
+| Seed 4 | 24 | 29 | | 26 |
+| Seed 5 | 61 | 44 | | 31 |
+| Seed 6 | 12 | 19 | 18 | 18 |
+| Seed 7 | 18 | 23 | 18 | 26 |
+| Seed 8 | 174 | 138 | | |
+| Seed 9 | 9.5 | 9.5 | | |
+| Seed 10 | 27 | 43 | 33 | |
+| Seed 11 | 87 | 142 | 112 | |
+
+Overloaded networks gain, and several others lose. One cause is known: a gap that waits for its turn looks stalled to the other servers of the receiving site, which fetch a second copy.
+Seeds 6 and 11 also carry second copies through relays. The extra round trip of a receiver's grants and the small initial window were not measured separately.
+
 ## What failed
 
 - **Unpaced grants.** A window that leaves as one burst measures its own queue. It stopped growing at 40% of a fast link.
