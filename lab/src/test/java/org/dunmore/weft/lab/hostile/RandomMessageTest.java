@@ -66,6 +66,9 @@ class RandomMessageTest {
             if (peer.isSubscribed(context.room) && context.random.nextInt(20) == 0) {
                 peer.sendPack(context.room, drawPack(), drawNumber());
             }
+            if (context.random.nextInt(100) == 0) {
+                peer.sendMessage(new Message.DirectPack(context.room.getId(), drawPack()));
+            }
         }
 
         private Message drawMessage(PeerConnection peer) {
