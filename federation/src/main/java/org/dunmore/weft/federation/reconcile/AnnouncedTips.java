@@ -78,7 +78,7 @@ final class AnnouncedTips {
 
     /**
      * Returns when the oldest tip that is still missing was announced, or {@link Scheduler#NEVER}. A tip announced within
-     * {@code delayMillis} counts as missing without a look-up, since it is most likely on its way.
+     * {@code delayMillis} counts as missing without a look-up in the store, since it is most likely on its way.
      */
     long getMissingSinceMillis(long now, long delayMillis, Connection connection) {
         while (!isEmpty()) {
@@ -90,7 +90,8 @@ final class AnnouncedTips {
                 newerTips = List.of();
                 checkedLength = -1;
             }
-            if (awaitedSinceMillis > now - delayMillis || checkedLength == room.getLength()) {
+            if (checkedLength == room.getLength()
+ || (awaitedSinceMillis > now - delayMillis && room.resolveRecentReference(awaitedTips.element()) < 0)) {
                 return awaitedSinceMillis;
             }
             if (!isStored(awaitedTips.element(), now, connection)) {
