@@ -17,7 +17,7 @@ A gap in any room also forbade failover between sites for 12 s.
 
 ## Measurements
 
-All are simulated, with one run each. The 48-server network is `unequal-links` without its fills: 25 s of load, the cut for 15 s, and the heal.
+Each figure is of one run, and simulated unless stated. The 48-server network is `unequal-links` without its fills: 25 s of load, the cut for 15 s, and the heal.
 
 | 48 servers | p99 in the cut's first 5 s, ms | Deliveries over the bound in the split | p99 in the heal, ms |
 |---|---|---|---|
@@ -27,7 +27,11 @@ All are simulated, with one run each. The 48-server network is `unequal-links` w
 
 Without a fault, lost packets caused direct packs of 3 bytes a crossing, of 405.
 Of 23 generated networks (seeds 1 to 50, at most 45 servers), 10 missed the bound on delivery in a split before, and 5 after. Five of them healed 3 to 6.5 s later, and one 4.4 s sooner.
-Both comparisons predate the first two corrections below.
+Both comparisons predate the corrections below. With those, the last row is 1,682, 5 and 1,052.
+
+On 24 real servers of the same shape, on a busy machine, the p99 in the cut's first 5 s fell from 2,806 to 2,059 ms, and the deliveries over the bound from 55 to none.
+The whole `unequal-links` (`--join-bodies 16 --fill-rate 20000 --max-wait 8`) still misses the bound, with 7% of one side's deliveries, probably behind the fill within that side.
+It healed in 12.5 s against 10.0, and the p99 in its heal was 9.0 s against 6.7; that build had other changes too, and the cause is not established.
 
 In `camps`, the preference for a parent outside the camps was among the changes that took the p99 after the blocks from 6.3 s to 0.8 s.
 The [backoff of blocked pairs](../docs/connections.md#blocked-pairs) took the dials of its heal from 46,163 to 9,326, with no gain in time (157 and 154 s), because those dials cross no link of that scenario.

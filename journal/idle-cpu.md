@@ -22,3 +22,10 @@ Giving each of the tree's timeouts its own deadline would remove the remaining p
 One such case showed up anyway: the exchange of a parent pings the candidate and accepts the pong for 1.5 s, so it never completed at longer intervals.
 
 The commit tick and the page cache's expiry are now started by work. The load sampler and the heap check slow down while nothing happens.
+
+An announced tip counted as missing for a period without a look-up, and its room was polled every 250 ms meanwhile. A look-up among the recent events took the room updates of a simulated run of 24 servers from 161,699 to 113,362.
+
+## Result
+
+In one run before that last change, the servers used 1.3 to 1.6% of a core from 6 to 26 s after the load, and 0.31 to 0.44% from 46 to 66 s. The three profiled servers are left out of all these ranges.
+The target of 0.3% is not met. What remains is mostly wake-ups (26%), the last announcements after the load (18%) and the compiler (11%).

@@ -91,7 +91,8 @@ final class AnnouncedTips {
                 checkedLength = -1;
             }
             if (checkedLength == room.getLength()
- || (awaitedSinceMillis > now - delayMillis && room.resolveRecentReference(awaitedTips.element()) < 0)) {
+                    || (awaitedSinceMillis > now - delayMillis
+                            && room.resolveRecentReference(awaitedTips.element()) < 0)) {
                 return awaitedSinceMillis;
             }
             if (!isStored(awaitedTips.element(), now, connection)) {
