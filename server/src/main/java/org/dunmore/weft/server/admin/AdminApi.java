@@ -11,6 +11,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.federation.Node;
+import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -30,6 +31,7 @@ public final class AdminApi {
 
     public static Router createRouter(AdminContext context) {
         AdminApi api = new AdminApi(context.setup().adminToken());
+        api.router.setExceptionMapper(ClientErrors::mapException);
         RoomEndpoints rooms =
                 new RoomEndpoints(context.server().rooms(), context.setup().rootCertificate());
         api.addRoute("GET", "/rooms/{roomId}", rooms::getSummary);

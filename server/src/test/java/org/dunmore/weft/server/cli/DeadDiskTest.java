@@ -204,7 +204,15 @@ class DeadDiskTest extends FederationFixture {
         waitUntil(() -> getDownloadStatus(uri) == 200);
         alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + eventId + "/1", Map.of());
 
-        waitUntil(() -> getDownloadStatus(uri) == 404);
+        waitUntil(() -> {
+            try {
+                return MediaTest.downloadFile(alice, uri).statusCode() == 404;
+            } catch (Exception e) {
+                // The erasure aborts a download that has begun.
+                assertThat(e).hasMessageContaining("fixed content-length");
+                return false;
+            }
+        });
     }
 
     @Test

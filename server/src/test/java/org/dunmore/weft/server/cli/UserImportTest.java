@@ -45,6 +45,7 @@ class UserImportTest extends FederationFixture {
                 .hasMessageContaining("password is temporary");
         assertThatThrownBy(() -> amina.post("/account/password", Map.of("new_password", password, "auth", credentials)))
                 .hasMessageContaining("must differ");
+        assertThatThrownBy(() -> amina.post("/createRoom", Map.of())).hasMessageContaining("password is temporary");
         amina.post("/account/password", Map.of("new_password", "chosen by herself", "auth", credentials));
         TrainingRun.sendMessages(amina, roomId, 1);
         awaitEqualRooms();
@@ -68,6 +69,10 @@ class UserImportTest extends FederationFixture {
         String summary = getSummary("north").toString();
         runOn("north", "user", "join", "omar", roomId);
         assertThat(getSummary("north")).hasToString(summary);
+        String privateRoomId =
+                alice.post("/createRoom", Map.of()).path("room_id").asString();
+        assertThatThrownBy(() -> runOn("north", "user", "join", "omar", privateRoomId))
+                .hasMessageContaining("invite");
         runOn("north", "user", "deactivate", "omar");
         String otherRoomId = TrainingRun.createRoom(alice, "Other");
         assertThatThrownBy(() -> runOn("north", "user", "join", "omar", otherRoomId))

@@ -46,6 +46,7 @@ public final class CreateRoomEndpoint {
 
     public void addRoutes(SessionRouter routes) {
         routes.addAsyncWriteRoute("POST", "/createRoom", (request, session) -> {
+            routes.requireOwnPassword(session);
             JsonFields body = JsonFields.parseBody(request);
             return memberships
                     .inviteeServers

@@ -147,6 +147,7 @@ public final class RoomUpgrades {
 
     public void addRoutes(SessionRouter routes) {
         routes.addAsyncWriteRoute("POST", "/rooms/{roomId}/upgrade", (request, session) -> {
+            routes.requireOwnPassword(session);
             JsonFields body = JsonFields.parseBody(request);
             RoomVersion version = RoomPlan.parseVersion("new_version", body.getString("new_version"));
             List<String> creators = body.getStrings(ADDITIONAL_CREATORS);
