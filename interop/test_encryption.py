@@ -124,6 +124,8 @@ class EncryptionTest(ClusterTestCase):
             self.accept_invites(direct_id)
             self.assert_decryption(direct_id, self.devices_by_room[direct_id])
 
+        wait_until("matrix-nio replaces its lost one-time keys", lambda: nio.sync_client() or nio.count_one_time_keys())
+
         self.assertEqual(sum(map(len, self.bodies_by_room.values())), 1000)
         contents = self.export_contents(2, room_id).values()
         self.assertEqual(sum("ciphertext" in content for content in contents), len(self.bodies_by_room[room_id]))

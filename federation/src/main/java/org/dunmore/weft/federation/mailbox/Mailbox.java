@@ -46,7 +46,7 @@ public final class Mailbox implements MailboxGateway {
                 peers,
                 new MailboxPeers(peers),
                 signatures,
-                new RecordStore(node.store(), signatures),
+                new RecordStore(node.store(), signatures, node.scheduler()),
                 serverLog,
                 () -> requireNonNull(handler));
         requests = new RecordRequests(context);

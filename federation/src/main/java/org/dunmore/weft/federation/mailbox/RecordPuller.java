@@ -200,7 +200,7 @@ final class RecordPuller {
                 .thenAccept(remainingIds -> {
                     int answeredCount = versions.size() - remainingIds.size();
                     source.refusedVersions.addAll(selectNewerVersions(source, versions.subList(0, answeredCount)));
-                    if (source.refusedVersions.size() > MAX_REFUSED_VERSIONS) {
+                    if (source.refusedVersions.size() > MAX_REFUSED_VERSIONS || !context.isStorageAvailable()) {
                         source.refusedVersions.clear();
                         source.hasFailed = true;
                         source.ranges.clear();

@@ -68,7 +68,7 @@ public sealed interface MailboxMessage {
         STORED,
         /** The receiver lacks the batch's predecessor, or cannot verify or decrypt it. */
         UNUSABLE,
-        /** The receiver has no space, or is recovering its accounts. */
+        /** The receiver has no space, limits the origin's rate, or is recovering its accounts. */
         RETRY
     }
 }

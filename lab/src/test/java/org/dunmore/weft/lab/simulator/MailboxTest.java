@@ -153,7 +153,7 @@ class MailboxTest {
     }
 
     @Test
-    void forwardingServerCannotAlterOrAcknowledgeBatches() {
+    void forwardingServerCannotAlterBatches() {
         Fixture.rewriteMessages(simulation.getServer(1), message -> {
             if (message instanceof Message.Mailbox(MailboxMessage.SignedBatch(byte[] bytes))) {
                 bytes[bytes.length / 2] ^= 1;
@@ -203,7 +203,17 @@ class MailboxTest {
     }
 
     @Test
-    void quotaOfOneSenderAndDestinationAffectsNoOther() {
+    void compressibleFloodIsDelayedButNotLost() {
+ startServers();
+ simulation.getServer(0).getProcess().runTask(() -> IntStream.range(0, 80).forEach(_ -> mail.getMailbox(0).sendPayload("@a:b", mail.getName(1), new byte[256 << 10])));
+ simulation.runFor(5000);
+ assertThat(mail.listReceived(0, 1)).hasSizeBetween(64, 70);
+ simulation.runFor(90_000);
+ assertThat(mail.listReceived(0, 1)).hasSize(80);
+ }
+
+ @Test
+ void quotaOfOneSenderAndDestinationAffectsNoOther() {
         startServers();
         fixture.splitNetwork(0);
         Mailbox mailbox = mail.getMailbox(0);

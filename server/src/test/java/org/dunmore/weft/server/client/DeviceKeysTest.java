@@ -61,6 +61,15 @@ class DeviceKeysTest {
         assertThat(countOneTimeKeys(bo)).isZero();
     }
 
+ @Test
+ void unreachableDeviceThatIgnoresACountOfZeroReadsOne() {
+ assertThat(countOneTimeKeys(bo)).isZero();
+ server.nowMillis += 11_000;
+ assertThat(countOneTimeKeys(bo)).isEqualTo(1);
+ bo.uploadKeys("fallback_keys", "fallback").assertOk();
+ assertThat(countOneTimeKeys(bo)).isZero();
+ }
+
     @Test
     void fallbackKeyIsReportedAsUsedOnlyAfterAWeek() {
         bo.uploadKeys("fallback_keys", "fallback").assertOk();

@@ -186,12 +186,10 @@ public final class Devices {
                 : null;
     }
 
-    /** Returns whether the device exists, or is unknown while the server log can still return it. */
-    public boolean mayHaveDevice(String userId, String deviceId) {
-        return hasDevice(userId, deviceId)
-                || (serverLog.mayLackRows()
-                        && !gateway.getReplicatedStore().hasDeletion(devices.encodeKey(userId, deviceId)));
-    }
+/** Returns whether the server log can still return this device. */
+ public boolean mayLackDevice(String userId, String deviceId) {
+ return serverLog.mayLackRows() && !gateway.getReplicatedStore().hasDeletion(devices.encodeKey(userId, deviceId));
+ }
 
     /** Deletes a device that lacks a row, unless the server log can still return that. Returns the error for its request. */
     public MatrixException endIncompleteLogin(Session session, String reason) {
@@ -202,7 +200,7 @@ public final class Devices {
         return new MatrixException(401, "M_UNKNOWN_TOKEN", reason);
     }
 
-    boolean hasDevice(String userId, String deviceId) {
+    public boolean hasDevice(String userId, String deviceId) {
         return devices.find(userId, deviceId) != null;
     }
 

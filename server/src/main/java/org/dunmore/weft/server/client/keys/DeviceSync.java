@@ -29,6 +29,11 @@ final class DeviceSync implements SyncExtension {
     /** A fallback key becomes due for rotation without any write. */
     private static final long STATUS_CACHE_MILLIS = 3_600_000;
 
+ /** A device that has no key to claim for this long after a sync has ignored its count. */
+ private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
+
+ private static final String OLM_ALGORITHM = "signed_curve25519";
+
     private final TimeSource time;
     private final LocalKeys localKeys;
     private final OneTimeKeys oneTimeKeys;
@@ -38,7 +43,7 @@ final class DeviceSync implements SyncExtension {
     private final long runId;
     private final Map<String, Map<String, KeyStatus>> statusesByUser = new LruMap<>(MAX_CACHED_USERS);
 
-    private record KeyStatus(boolean hasIdentity, byte[] properties, long expiryMillis) {}
+    private record KeyStatus(boolean hasIdentity, boolean isExhausted, byte[] properties, long expiryMillis) {}
 
     private record Cursor(long changeNumber, DeviceInboxes.Position inboxPosition) {
         static final Cursor EMPTY = new Cursor(DeviceListChanges.UNKNOWN_NUMBER, DeviceInboxes.Position.START);
@@ -105,20 +110,25 @@ final class DeviceSync implements SyncExtension {
     private KeyStatus getStatus(DeviceAddress device) {
         Map<String, KeyStatus> statuses = statusesByUser.computeIfAbsent(device.userId(), _ -> new HashMap<>(2));
         KeyStatus status = statuses.get(device.deviceId());
-        if (status == null || status.expiryMillis < time.getMonotonicMillis()) {
-            ObjectNode sections =
-                    JsonFields.createObject().set("device_one_time_keys_count", oneTimeKeys.countKeys(device));
-            localKeys
-                    .listFreshFallbackAlgorithms(device)
-                    .forEach(sections.putArray("device_unused_fallback_key_types")::add);
-            status = new KeyStatus(
-                    localKeys.findDeviceKeys(device) != null,
-                    renderProperties(sections),
-                    time.getMonotonicMillis() + STATUS_CACHE_MILLIS);
-            statuses.put(device.deviceId(), status);
-        }
-        return status;
-    }
+if (status == null || status.expiryMillis < time.getMonotonicMillis()) {
+ status = readStatus(device, status != null && status.isExhausted);
+ statuses.put(device.deviceId(), status);
+ }
+ return status;
+ }
+
+ private KeyStatus readStatus(DeviceAddress device, boolean wasExhausted) {
+ ObjectNode counts = oneTimeKeys.countKeys(device);
+ boolean hasIdentity = localKeys.findDeviceKeys(device) != null;
+ boolean isExhausted = hasIdentity && counts.get(OLM_ALGORITHM).intValue() == 0 && localKeys.getFallbackKeys(device).isEmpty();
+ if (isExhausted && wasExhausted) {
+ // matrix-nio 0.20.1 reads 0 as an absent count, so no new sender could ever encrypt to it.
+ counts.put(OLM_ALGORITHM, 1);
+ }
+ ObjectNode sections = JsonFields.createObject().set("device_one_time_keys_count", counts);
+ localKeys.listFreshFallbackAlgorithms(device).forEach(sections.putArray("device_unused_fallback_key_types")::add);
+ return new KeyStatus(hasIdentity, isExhausted, renderProperties(sections), time.getMonotonicMillis() + (isExhausted ? UPLOAD_TIMEOUT_MILLIS : STATUS_CACHE_MILLIS));
+ }
 
     private static byte[] renderProperties(ObjectNode object) {
         byte[] json = JsonFields.serializeValue(object);

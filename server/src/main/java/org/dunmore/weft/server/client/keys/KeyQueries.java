@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.keys;
 
+import java.util.HashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +25,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
     private static final int MAX_CLAIMS_PER_REQUEST = 4096;
-    private static final String FAILURES = "failures";
+    
+// The records that one response reads. Further users are failures, which clients query again.
+private static final int MAX_RESPONSE_BYTES = 4 << 20;
+private static final int MAX_RESPONSE_BYTES_PER_SERVER = 1 << 20;
+
+private static final String FAILURES = "failures";
     static final String ONE_TIME_KEYS = "one_time_keys";
 
     private final ServerContext context;
@@ -57,12 +64,22 @@ final class KeyQueries {
         ObjectNode response = JsonFields.createObject();
         List.of(UserKeys.DEVICE_KEYS, FAILURES).forEach(response::putObject);
         Stream.of(KeyUsage.values()).forEach(usage -> response.putObject(getSectionName(usage)));
+ Map<String, Integer> byteCounts = new HashMap<>();
+ AtomicInteger totalBytes = new AtomicInteger();
         return remoteKeys
                 .refreshRecords(deviceIdsByUser.keySet())
                 .thenCompose(availabilities -> runInSlices(deviceIdsByUser, (userId, deviceIds) -> {
-                    UserKeys keys = findUserKeys(userId);
+                    String serverName = Identifiers.getServerName(userId);
+ if (byteCounts.getOrDefault(serverName, 0) > MAX_RESPONSE_BYTES_PER_SERVER || totalBytes.get() > MAX_RESPONSE_BYTES) {
+ addFailure(response, userId);
+ return;
+ }
+ UserKeys keys = findUserKeys(userId);
+ int byteCount = keys == null ? 0 : JsonFields.serializeValue(keys.object()).length;
+ byteCounts.merge(serverName, byteCount, Integer::sum);
+ totalBytes.addAndGet(byteCount);
                     Availability availability =
-                            availabilities.getOrDefault(Identifiers.getServerName(userId), Availability.REACHABLE);
+                            availabilities.getOrDefault(serverName, Availability.REACHABLE);
                     // An earlier release stores no keys.
                     if (keys != null
                             || availability == Availability.REACHABLE

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.keys;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -40,6 +41,7 @@ final class ToDeviceMessages {
     private static final int MAX_PAYLOAD_BYTES = 16 << 10;
 
     private static final int MAX_MESSAGES_PER_PAYLOAD = 16;
+ private static final int MAX_UNKNOWN_DEVICE_BYTES = 4 << 20;
     private static final String TRANSACTION_HASHES = "hashes";
     private static final String ALL_DEVICES = "*";
 
@@ -48,6 +50,7 @@ final class ToDeviceMessages {
     private final Devices devices;
     private final DeviceInboxes inboxes;
     private final JsonTable transactions;
+ private final Map<String, Long> unknownDeviceBytes = new HashMap<>();
 
     private record DeviceMessage(DeviceAddress recipient, ObjectNode content) {}
 
@@ -148,12 +151,18 @@ final class ToDeviceMessages {
         if (message.recipient.deviceId().equals(ALL_DEVICES)) {
             devices.listDeviceIds(userId)
                     .forEach(deviceId -> inboxes.addMessage(new DeviceAddress(userId, deviceId), source, event));
-        } else if (devices.mayHaveDevice(userId, message.recipient.deviceId())) {
+        } else if (admitMessage(source, message.recipient, event)) {
             inboxes.addMessage(message.recipient, source, event);
         }
     }
 
-    private static List<DeviceMessage> parseMessages(JsonFields contentsByUser) {
+    /** Returns whether {@code device} exists, or can still return from the server log and {@code source} is within its quota. */
+ private boolean admitMessage(String source, DeviceAddress device, byte[] event) {
+ return devices.hasDevice(device.userId(), device.deviceId())
+ || (devices.mayLackDevice(device.userId(), device.deviceId()) && unknownDeviceBytes.merge(source, (long) event.length, Long::sum) <= MAX_UNKNOWN_DEVICE_BYTES);
+ }
+
+ private static List<DeviceMessage> parseMessages(JsonFields contentsByUser) {
         List<DeviceMessage> messages = new ArrayList<>();
         for (String userId : contentsByUser.object().propertyNames()) {
             JsonFields contents = contentsByUser.getObject(JsonFields.requireUserId("each key of messages", userId));
