@@ -60,3 +60,13 @@ A counter of the origin in each event would need an extra message to each server
 ## What the random runs found
 
 Of 300 seeds, 2 kept a queue forever: the origin's disk was full when the receipt arrived. An idle link now asks again. Earlier seeds found that the index of records was read at a wrong offset after a restart.
+
+## What tests of real servers found
+
+| Fault | Wrong assumption | Change |
+|---|---|---|
+| A kill reissued one-time keys | Replies to queries wait for the disk, as HTTP responses do | The reply to a claim waits |
+| A replica's restart repeated acknowledged messages | Deleted chunks return only after a loss | The disk remembers hashes of deleted chunks |
+| A volume rollback lost received keys | Every rollback is suspected. One that loses only received data is not | The origin shows the destination its own receipt |
+| A restored server republished a logged-out device | Its rows are newer than its returned record | It waits for the server log |
+| Keys stopped when their sender left | Both ends stay members | Former members count |

@@ -465,6 +465,11 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public void syncBeforeResponse() {
+        requests.syncBeforeResponse();
+    }
+
+    @Override
     public void setQueryHandler(BiFunction<String, byte[], byte[]> handler) {
         requests.setQueryHandler(handler);
     }

@@ -85,6 +85,9 @@ public interface RoomGateway {
     /** Call it anew for each use that may send, because only calls of this gateway are followed by a poll. */
     MailboxGateway getMailbox();
 
+    /** Delays the response of the running query handler until its writes are durable. */
+    default void syncBeforeResponse() {}
+
     /** Returns the store through which replicated tables must be written. */
     ReplicatedStore getReplicatedStore();
 

@@ -30,6 +30,7 @@ public final class Requests {
     private final PeerManager peers;
     private final Int2ObjectMap<Pending> pendingById = new Int2ObjectOpenHashMap<>();
     private BiFunction<String, byte[], byte[]> queryHandler = (_, _) -> new byte[0];
+    private boolean syncsBeforeResponse;
     private int lastRequestId;
     private int directoryWaiterCount;
 
@@ -76,10 +77,20 @@ public final class Requests {
         return sendRequest(peer, QUERY_TIMEOUT_MILLIS, requestId -> new Query(requestId, payload));
     }
 
+    public void syncBeforeResponse() {
+        syncsBeforeResponse = true;
+    }
+
     public long handleQuery(Connection connection, Query query) {
+        syncsBeforeResponse = false;
         byte[] payload = queryHandler.apply(connection.getPeer().getName(), query.payload());
-        connection.sendMessage(
-                new Response(query.requestId(), payload.length <= Response.MAX_BYTES ? payload : new byte[0]));
+        Response response =
+                new Response(query.requestId(), payload.length <= Response.MAX_BYTES ? payload : new byte[0]);
+        if (syncsBeforeResponse) {
+            scheduler.runAfterSync(() -> connection.sendMessage(response));
+        } else {
+            connection.sendMessage(response);
+        }
         return 500L + payload.length / 10;
     }
 

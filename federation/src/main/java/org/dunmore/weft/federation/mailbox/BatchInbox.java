@@ -2,11 +2,11 @@ package org.dunmore.weft.federation.mailbox;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.admission.TokenBucket;
 
 /** Applies the batches for this server: each after its predecessor, and each payload once. */
 final class BatchInbox {
@@ -15,13 +15,13 @@ final class BatchInbox {
 
     private static final int EVICTED_NUMBER_COUNT = 1024;
 
- // The uncompressed payloads of one origin: about 60 room keys a second.
- private static final int BYTES_PER_SECOND = 128 << 10;
- private static final int BURST_BYTES = 16 << 20;
+    // The uncompressed payloads of one origin: about 60 room keys a second.
+    private static final int BYTES_PER_SECOND = 128 << 10;
+    private static final int BURST_BYTES = 16 << 20;
 
     private final MailboxContext context;
     private final KeyValueStore store;
- private final Map<String, TokenBucket> budgetsByOrigin = new HashMap<>();
+    private final Map<String, TokenBucket> budgetsByOrigin = new HashMap<>();
 
     BatchInbox(MailboxContext context) {
         this.context = context;
@@ -39,11 +39,12 @@ final class BatchInbox {
         }
         boolean isNew = !hasNumber(origin, batch.payloadId());
         if (isNew) {
- long now = context.getScheduler().getNow();
- TokenBucket budget = budgetsByOrigin.computeIfAbsent(origin, _ -> new TokenBucket(BYTES_PER_SECOND, BURST_BYTES));
- if (!budget.tryAcquire(now)) {
- return BatchOutcome.DEFERRED;
- }
+            long now = context.getScheduler().getNow();
+            TokenBucket budget =
+                    budgetsByOrigin.computeIfAbsent(origin, _ -> new TokenBucket(BYTES_PER_SECOND, BURST_BYTES));
+            if (!budget.tryAcquire(now)) {
+                return BatchOutcome.DEFERRED;
+            }
             byte[] payload = Batch.openPayload(context.node().identity().signingKey(), signedBytes);
             if (payload == null) {
                 return BatchOutcome.UNUSABLE;

@@ -13,13 +13,29 @@ final class BatchReceiver {
     private final OutboundQueues outboundQueues;
     private final ForwardedQueues forwardedQueues;
     private final BatchInbox inbox;
+    private final RecordPublisher publisher;
 
     BatchReceiver(
-            MailboxContext context, BatchInbox inbox, OutboundQueues outboundQueues, ForwardedQueues forwardedQueues) {
+            MailboxContext context,
+            BatchInbox inbox,
+            RecordPublisher publisher,
+            OutboundQueues outboundQueues,
+            ForwardedQueues forwardedQueues) {
         this.context = context;
         this.outboundQueues = outboundQueues;
         this.forwardedQueues = forwardedQueues;
         this.inbox = inbox;
+        this.publisher = publisher;
+    }
+
+    /** Shows the peer its own last receipt, by which it detects a rollback of its disk. */
+    void handleHello(Connection connection) {
+        BatchReceipt receipt = BatchReceipt.findReceipt(
+                context.getStore(),
+                new QueueId(context.getServerName(), connection.getPeer().getName()));
+        if (receipt != null) {
+            connection.sendMessage(receipt.toMessage());
+        }
     }
 
     void handleOffer(Connection connection, QueueId queueId) {
@@ -62,14 +78,20 @@ final class BatchReceiver {
         BatchReceipt receipt = BatchReceipt.parseReceipt(signedBytes);
         QueueId queueId = receipt.queueId();
         if (!context.isStorageAvailable()
-                || isLocal(queueId.destination())
                 || !context.signatures().isSignedBy(queueId.destination(), Signatures.Domain.RECEIPT, signedBytes)) {
+            return false;
+        }
+        if (isLocal(queueId.destination())) {
+            if (receipt.position() > BatchReceipt.getAcknowledgedPosition(context.getStore(), queueId)) {
+                publisher.reportLostBatches();
+            }
             return false;
         }
         if (!isLocal(queueId.origin())) {
             return forwardedQueues.applyReceipt(receipt, source);
         }
         OutboundQueue queue = outboundQueues.findQueue(queueId.destination());
+        receipt.storeIfHighest(context.getStore());
         return queue != null && queue.applyReceipt(receipt.position());
     }
 

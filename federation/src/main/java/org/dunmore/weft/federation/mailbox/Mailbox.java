@@ -57,8 +57,8 @@ public final class Mailbox implements MailboxGateway {
         outboundQueues = new OutboundQueues(context);
         forwardedQueues = new ForwardedQueues(context);
         inbox = new BatchInbox(context);
-        receiver = new BatchReceiver(context, inbox, outboundQueues, forwardedQueues);
         publisher = new RecordPublisher(context, recovery, outboundQueues);
+        receiver = new BatchReceiver(context, inbox, publisher, outboundQueues, forwardedQueues);
     }
 
     @Override
@@ -140,6 +140,10 @@ public final class Mailbox implements MailboxGateway {
     public void handleHello(Connection connection) {
         context.peers().handleHello(connection);
         gossip.handleHello(connection);
+        if (connection.hasFeature(MailboxMessage.FEATURE)
+                && outboundQueues.findQueue(connection.getPeer().getName()) != null) {
+            receiver.handleHello(connection);
+        }
         streamQueues().filter(BatchQueue::isPending).forEach(BatchQueue::wakeQueue);
     }
 

@@ -28,24 +28,24 @@ final class Payloads {
     }
 
     /** Skips a malformed payload, because neither a repetition nor the server that forwarded it could repair it. Returns the uncompressed size. */
- static int applyPayload(MailboxContext context, String origin, byte[] payload) {
+    static int applyPayload(MailboxContext context, String origin, byte[] payload) {
         int byteCount = MailboxContext.countBytes(payload);
-try {
+        try {
             ByteReader reader = new ByteReader(payload);
             switch (reader.readByte()) {
                 case RECORD -> context.records().importRecord(reader.readBytes(reader.getRemaining()));
                 case MESSAGES -> {
- byte[] messages = Compression.readBlock(reader, MailboxGateway.MAX_BODY_BYTES);
- byteCount = MailboxContext.countBytes(messages);
- context.getHandler().deliverPayload(origin, messages);
- }
-default -> {
+                    byte[] messages = Compression.readBlock(reader, MailboxGateway.MAX_BODY_BYTES);
+                    byteCount = MailboxContext.countBytes(messages);
+                    context.getHandler().deliverPayload(origin, messages);
+                }
+                default -> {
                     // A payload of a later version is skipped.
                 }
             }
         } catch (MalformedDataException e) {
             LoggerFactory.getLogger(Payloads.class).debug("skipped a payload from {}: {}", origin, e.getMessage());
         }
- return byteCount;
+        return byteCount;
     }
 }

@@ -19,10 +19,11 @@ final class RecordPublisher {
     private final Alarm alarm;
     private final SequencedSet<String> changedUsers = new LinkedHashSet<>();
 
-    /** The users who have a record but no keys, while the server log can still return those. */
+    /** The users whose record may be newer than their rows. They are checked once the server log has returned all rows. */
     private final Set<String> deferredUsers = new LinkedHashSet<>();
 
     private boolean hasPublishedLoss;
+    private boolean hasLostBatches;
 
     RecordPublisher(MailboxContext context, RecoveryGate recovery, OutboundQueues queues) {
         this.context = context;
@@ -33,7 +34,10 @@ final class RecordPublisher {
 
     /** A crash or a new key may have left any record outdated. */
     void startPublishing() {
-        changedUsers.addAll(context.getHandler().listLocalUsers());
+        context.getHandler()
+                .listLocalUsers()
+                .forEach(userId ->
+                        (context.records().findRecord(userId) == null ? changedUsers : deferredUsers).add(userId));
         alarm.wakeNow();
     }
 
@@ -45,10 +49,15 @@ final class RecordPublisher {
     /** Checks a stored record of this server, which may come from a run that this disk has lost. */
     void handleOwnRecord(DeviceRecord record) {
         if (record.isOfUser()) {
-            invalidateRecord(record.subject());
+            deferredUsers.add(record.subject());
         } else {
             hasPublishedLoss = false;
         }
+    }
+
+    void reportLostBatches() {
+        hasLostBatches = true;
+        alarm.wakeNow();
     }
 
     private void publishChanges() {
@@ -67,7 +76,7 @@ final class RecordPublisher {
         if (!changedUsers.isEmpty()) {
             alarm.wakeAfter(1);
         } else if (!hasPublishedLoss
-                && recovery.isLossSuspected()
+                && (hasLostBatches || recovery.isLossSuspected())
                 && context.records().hasOrigin(serverName)
                 && recovery.isReady(null)) {
             publishRecord(serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));

@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.federation.admission.TokenBucket;
-import org.dunmore.weft.federation.runtime.Scheduler;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -18,6 +16,8 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MailboxMessage.RecordVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class RecordStore {
     private static final int MAX_BYTES_PER_ORIGIN = 16 << 20;
 
- /** The rate of an origin's changes, after a burst of its quota. Every server repeats each of them. */
- private static final int BYTES_PER_SECOND = 1024;
+    /** The rate of an origin's changes, after a burst of its quota. Every server repeats each of them. */
+    private static final int BYTES_PER_SECOND = 1024;
 
     /** A shorter record counts as this long, which limits the heap of the index. */
     private static final int MIN_RECORD_BYTES = 1024;
@@ -38,15 +38,15 @@ final class RecordStore {
 
     private final KeyValueStore store;
     private final Signatures signatures;
- private final Scheduler scheduler;
- private final Map<String, TokenBucket> budgetsByOrigin = new HashMap<>();
+    private final Scheduler scheduler;
+    private final Map<String, TokenBucket> budgetsByOrigin = new HashMap<>();
     private final Long2LongSortedMap versionsById = new Long2LongAVLTreeMap();
     private final long[] bucketDigests = new long[1 << (BUCKET_DEPTH * IdRange.DIGIT_BITS)];
     private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
     private Consumer<DeviceRecord> listener = _ -> {};
 
     RecordStore(KeyValueStore store, Signatures signatures, Scheduler scheduler) {
- this.scheduler = scheduler;
+        this.scheduler = scheduler;
         this.store = store;
         this.signatures = signatures;
         store.scanPrefix(Table.DEVICE_RECORDS.createKey(INDEX_ROW), (key, value) -> {
@@ -99,7 +99,8 @@ final class RecordStore {
                 && byteCountsByOrigin.getOrDefault(origin, 0) + countBytes(record) - countBytes(stored)
                         <= MAX_BYTES_PER_ORIGIN
                 && record.hasGeneration(signatures.findCertificate(origin))
-                && signatures.isSignedBy(origin, Signatures.Domain.RECORD, signedBytes) && tryChargeOrigin(record)) {
+                && signatures.isSignedBy(origin, Signatures.Domain.RECORD, signedBytes)
+                && tryChargeOrigin(record)) {
             putRecord(record);
         }
     }
@@ -142,13 +143,14 @@ final class RecordStore {
     }
 
     private boolean tryChargeOrigin(DeviceRecord record) {
- TokenBucket budget = budgetsByOrigin.computeIfAbsent(record.getOrigin(), _ -> new TokenBucket(BYTES_PER_SECOND, MAX_BYTES_PER_ORIGIN));
- boolean isAvailable = budget.tryAcquire(scheduler.getNow());
- budget.spendTokens(scheduler.getNow(), isAvailable ? countBytes(record) : 0);
- return isAvailable;
- }
+        TokenBucket budget = budgetsByOrigin.computeIfAbsent(
+                record.getOrigin(), _ -> new TokenBucket(BYTES_PER_SECOND, MAX_BYTES_PER_ORIGIN));
+        boolean isAvailable = budget.tryAcquire(scheduler.getNow());
+        budget.spendTokens(scheduler.getNow(), isAvailable ? countBytes(record) : 0);
+        return isAvailable;
+    }
 
- private void updateIndex(long recordId, long version, String origin, int addedBytes) {
+    private void updateIndex(long recordId, long version, String origin, int addedBytes) {
         long oldVersion = versionsById.put(recordId, version);
         bucketDigests[(int) (recordId >>> BUCKET_SHIFT)] ^=
                 hashVersion(recordId, oldVersion) ^ hashVersion(recordId, version);

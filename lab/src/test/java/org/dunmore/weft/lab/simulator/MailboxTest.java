@@ -12,6 +12,8 @@ import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MailboxTest {
     private final Simulation simulation = new Simulation(1, 4);
@@ -107,8 +109,9 @@ class MailboxTest {
         awaitEmptyQueues();
     }
 
-    @Test
-    void restoredDestinationGetsAcknowledgedMessagesAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredDestinationGetsAcknowledgedMessagesAgain(boolean knowsOfLoss) {
         startServers();
         mail.publishKeys(1, "keys");
         mail.sendMessages(0, 1, 3);
@@ -116,7 +119,8 @@ class MailboxTest {
         SimulatedServer.Snapshot backup = simulation.getServer(1).takeSnapshot();
         mail.sendMessages(0, 1, 3);
         awaitEmptyQueues();
-        fixture.restartServer(1, server -> server.restoreBackup(backup));
+        fixture.restartServer(
+                1, knowsOfLoss ? server -> server.restoreBackup(backup) : server -> server.restoreDisk(backup));
         mail.awaitDelivery(0, 1);
     }
 
@@ -204,16 +208,20 @@ class MailboxTest {
 
     @Test
     void compressibleFloodIsDelayedButNotLost() {
- startServers();
- simulation.getServer(0).getProcess().runTask(() -> IntStream.range(0, 80).forEach(_ -> mail.getMailbox(0).sendPayload("@a:b", mail.getName(1), new byte[256 << 10])));
- simulation.runFor(5000);
- assertThat(mail.listReceived(0, 1)).hasSizeBetween(64, 70);
- simulation.runFor(90_000);
- assertThat(mail.listReceived(0, 1)).hasSize(80);
- }
+        startServers();
+        simulation
+                .getServer(0)
+                .getProcess()
+                .runTask(() -> IntStream.range(0, 80)
+                        .forEach(_ -> mail.getMailbox(0).sendPayload("@a:b", mail.getName(1), new byte[256 << 10])));
+        simulation.runFor(5000);
+        assertThat(mail.listReceived(0, 1)).hasSizeBetween(64, 70);
+        simulation.runFor(90_000);
+        assertThat(mail.listReceived(0, 1)).hasSize(80);
+    }
 
- @Test
- void quotaOfOneSenderAndDestinationAffectsNoOther() {
+    @Test
+    void quotaOfOneSenderAndDestinationAffectsNoOther() {
         startServers();
         fixture.splitNetwork(0);
         Mailbox mailbox = mail.getMailbox(0);

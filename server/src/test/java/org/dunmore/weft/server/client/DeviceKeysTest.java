@@ -61,14 +61,14 @@ class DeviceKeysTest {
         assertThat(countOneTimeKeys(bo)).isZero();
     }
 
- @Test
- void unreachableDeviceThatIgnoresACountOfZeroReadsOne() {
- assertThat(countOneTimeKeys(bo)).isZero();
- server.nowMillis += 11_000;
- assertThat(countOneTimeKeys(bo)).isEqualTo(1);
- bo.uploadKeys("fallback_keys", "fallback").assertOk();
- assertThat(countOneTimeKeys(bo)).isZero();
- }
+    @Test
+    void unreachableDeviceThatIgnoresACountOfZeroReadsOne() {
+        assertThat(countOneTimeKeys(bo)).isZero();
+        server.nowMillis += 11_000;
+        assertThat(countOneTimeKeys(bo)).isEqualTo(1);
+        bo.uploadKeys("fallback_keys", "fallback").assertOk();
+        assertThat(countOneTimeKeys(bo)).isZero();
+    }
 
     @Test
     void fallbackKeyIsReportedAsUsedOnlyAfterAWeek() {
@@ -117,6 +117,16 @@ class DeviceKeysTest {
         assertThat(bo.readMessages()).containsExactly("third");
         assertThat(bo.readMessages()).isEmpty();
         assertThat(server.store.listKeys(Table.DEVICE_INBOXES.createKey())).isEmpty();
+    }
+
+    @Test
+    void outdatedReplicaReturnsNoAcknowledgedMessage() {
+        amal.sendMessage(bo, "first");
+        MemoryStore replica = server.store.copy();
+        assertThat(bo.readMessages()).containsExactly("first");
+        assertThat(bo.readMessages()).isEmpty();
+        restoreServer(server.addReplacedLog(replica, server.store.copy()));
+        assertThat(bo.readMessages()).isEmpty();
     }
 
     @Test

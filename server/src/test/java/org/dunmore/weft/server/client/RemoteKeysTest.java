@@ -1,12 +1,12 @@
 package org.dunmore.weft.server.client;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
@@ -128,17 +128,21 @@ class RemoteKeysTest {
 
     @Test
     void largeRecordsOfOneServerDisplaceNoOthers() {
- mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
- List<String> userIds = IntStream.range(0, 100).mapToObj(index -> "@user" + index + ":b.test").toList();
- byte[] body = ("{\"padding\":\"" + "x".repeat(300_000) + "\"}").getBytes(UTF_8);
- userIds.forEach(userId -> mailbox.recordBodies.put(userId, body));
- JsonNode response = amal.user.post("/keys/query", "{'device_keys':{'" + String.join("':[],'", userIds) + "':[],'@amal:a.test':[]}}").assertOk();
- assertThat(response.get("device_keys").propertyNames()).hasSize(5).contains(amal.user.id);
- assertThat(response.get("failures").propertyNames()).containsExactly("b.test");
- }
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        List<String> userIds = IntStream.range(0, 100)
+                .mapToObj(index -> "@user" + index + ":b.test")
+                .toList();
+        byte[] body = ("{\"padding\":\"" + "x".repeat(300_000) + "\"}").getBytes(UTF_8);
+        userIds.forEach(userId -> mailbox.recordBodies.put(userId, body));
+        JsonNode response = amal.user
+                .post("/keys/query", "{'device_keys':{'" + String.join("':[],'", userIds) + "':[],'@amal:a.test':[]}}")
+                .assertOk();
+        assertThat(response.get("device_keys").propertyNames()).hasSize(5).contains(amal.user.id);
+        assertThat(response.get("failures").propertyNames()).containsExactly("b.test");
+    }
 
- @Test
- void malformedRecordIsAFailureOfItsServer() {
+    @Test
+    void malformedRecordIsAFailureOfItsServer() {
         mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
         mailbox.recordBodies.put(bo.user.id, "{\"device_keys\":{\"D\":{\"device_id\":7}}}".getBytes(UTF_8));
         assertThat(amal.queryKeys(bo.user.id).get("failures").propertyNames()).containsExactly("b.test");

@@ -186,10 +186,11 @@ public final class Devices {
                 : null;
     }
 
-/** Returns whether the server log can still return this device. */
- public boolean mayLackDevice(String userId, String deviceId) {
- return serverLog.mayLackRows() && !gateway.getReplicatedStore().hasDeletion(devices.encodeKey(userId, deviceId));
- }
+    /** Returns whether the server log can still return this device. */
+    public boolean mayLackDevice(String userId, String deviceId) {
+        return serverLog.mayLackRows()
+                && !gateway.getReplicatedStore().hasDeletion(devices.encodeKey(userId, deviceId));
+    }
 
     /** Deletes a device that lacks a row, unless the server log can still return that. Returns the error for its request. */
     public MatrixException endIncompleteLogin(Session session, String reason) {

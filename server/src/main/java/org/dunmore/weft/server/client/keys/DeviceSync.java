@@ -29,10 +29,10 @@ final class DeviceSync implements SyncExtension {
     /** A fallback key becomes due for rotation without any write. */
     private static final long STATUS_CACHE_MILLIS = 3_600_000;
 
- /** A device that has no key to claim for this long after a sync has ignored its count. */
- private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
+    /** A device that has no key to claim for this long after a sync has ignored its count. */
+    private static final long UPLOAD_TIMEOUT_MILLIS = 10_000;
 
- private static final String OLM_ALGORITHM = "signed_curve25519";
+    private static final String OLM_ALGORITHM = "signed_curve25519";
 
     private final TimeSource time;
     private final LocalKeys localKeys;
@@ -43,7 +43,8 @@ final class DeviceSync implements SyncExtension {
     private final long runId;
     private final Map<String, Map<String, KeyStatus>> statusesByUser = new LruMap<>(MAX_CACHED_USERS);
 
-    private record KeyStatus(boolean hasIdentity, boolean isExhausted, byte[] properties, long expiryMillis) {}
+    private record KeyStatus(
+            boolean hasIdentity, boolean isExhausted, boolean hasRaisedCount, byte[] properties, long expiryMillis) {}
 
     private record Cursor(long changeNumber, DeviceInboxes.Position inboxPosition) {
         static final Cursor EMPTY = new Cursor(DeviceListChanges.UNKNOWN_NUMBER, DeviceInboxes.Position.START);
@@ -76,7 +77,7 @@ final class DeviceSync implements SyncExtension {
         DeviceInboxes.Page page = inboxes.readPage(device, since.inboxPosition);
         long changeNumber = status.hasIdentity ? changes.observeChanges(viewer.userId()) : since.changeNumber;
         boolean hasChanges = cursorText != null && changeNumber != since.changeNumber;
-        String nextCursor = formatCursor(new Cursor(changeNumber, page.endPosition()));
+        String nextCursor = formatCursor(new Cursor(changeNumber, page.endPosition()), status.hasRaisedCount);
         if (!hasChanges && page.events().isEmpty()) {
             return new SyncExtension.Update(nextCursor, status.properties, false);
         }
@@ -110,36 +111,47 @@ final class DeviceSync implements SyncExtension {
     private KeyStatus getStatus(DeviceAddress device) {
         Map<String, KeyStatus> statuses = statusesByUser.computeIfAbsent(device.userId(), _ -> new HashMap<>(2));
         KeyStatus status = statuses.get(device.deviceId());
-if (status == null || status.expiryMillis < time.getMonotonicMillis()) {
- status = readStatus(device, status != null && status.isExhausted);
- statuses.put(device.deviceId(), status);
- }
- return status;
- }
+        if (status == null || status.expiryMillis < time.getMonotonicMillis()) {
+            status = readStatus(device, status != null && status.isExhausted);
+            statuses.put(device.deviceId(), status);
+        }
+        return status;
+    }
 
- private KeyStatus readStatus(DeviceAddress device, boolean wasExhausted) {
- ObjectNode counts = oneTimeKeys.countKeys(device);
- boolean hasIdentity = localKeys.findDeviceKeys(device) != null;
- boolean isExhausted = hasIdentity && counts.get(OLM_ALGORITHM).intValue() == 0 && localKeys.getFallbackKeys(device).isEmpty();
- if (isExhausted && wasExhausted) {
- // matrix-nio 0.20.1 reads 0 as an absent count, so no new sender could ever encrypt to it.
- counts.put(OLM_ALGORITHM, 1);
- }
- ObjectNode sections = JsonFields.createObject().set("device_one_time_keys_count", counts);
- localKeys.listFreshFallbackAlgorithms(device).forEach(sections.putArray("device_unused_fallback_key_types")::add);
- return new KeyStatus(hasIdentity, isExhausted, renderProperties(sections), time.getMonotonicMillis() + (isExhausted ? UPLOAD_TIMEOUT_MILLIS : STATUS_CACHE_MILLIS));
- }
+    private KeyStatus readStatus(DeviceAddress device, boolean wasExhausted) {
+        ObjectNode counts = oneTimeKeys.countKeys(device);
+        boolean hasIdentity = localKeys.findDeviceKeys(device) != null;
+        boolean isExhausted = hasIdentity
+                && counts.get(OLM_ALGORITHM).intValue() == 0
+                && localKeys.getFallbackKeys(device).isEmpty();
+        if (isExhausted && wasExhausted) {
+            // matrix-nio 0.20.1 reads 0 as an absent count, so no new sender could ever encrypt to it.
+            counts.put(OLM_ALGORITHM, 1);
+        }
+        ObjectNode sections = JsonFields.createObject().set("device_one_time_keys_count", counts);
+        localKeys
+                .listFreshFallbackAlgorithms(device)
+                .forEach(sections.putArray("device_unused_fallback_key_types")::add);
+        return new KeyStatus(
+                hasIdentity,
+                isExhausted,
+                isExhausted && wasExhausted,
+                renderProperties(sections),
+                time.getMonotonicMillis() + (isExhausted ? UPLOAD_TIMEOUT_MILLIS : STATUS_CACHE_MILLIS));
+    }
 
     private static byte[] renderProperties(ObjectNode object) {
         byte[] json = JsonFields.serializeValue(object);
         return Arrays.copyOfRange(json, 1, json.length - 1);
     }
 
-    private String formatCursor(Cursor cursor) {
+    /** {@code hasRaisedCount} only changes the token, because matrix-nio ignores a response that repeats it. */
+    private String formatCursor(Cursor cursor, boolean hasRaisedCount) {
         if (cursor.equals(Cursor.EMPTY)) {
             return "";
         }
-        ByteWriter writer = new ByteWriter().writeLong(runId).writeSignedVarint(cursor.changeNumber);
+        ByteWriter writer =
+                new ByteWriter().writeLong(runId).writeBoolean(hasRaisedCount).writeSignedVarint(cursor.changeNumber);
         if (!cursor.inboxPosition.equals(DeviceInboxes.Position.START)) {
             writer.writeLong(cursor.inboxPosition.lastNumber()).writeLong(cursor.inboxPosition.digest());
         }
@@ -153,6 +165,7 @@ if (status == null || status.expiryMillis < time.getMonotonicMillis()) {
         try {
             ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(text));
             boolean isOfThisRun = reader.readLong() == runId;
+            reader.readBoolean();
             long changeNumber = reader.readSignedVarlong();
             return new Cursor(
                     isOfThisRun ? changeNumber : DeviceListChanges.UNKNOWN_NUMBER,

@@ -58,6 +58,13 @@ final class EncryptedRooms {
             return servers;
         }
 
+        /** Returns whether the server has a member, or has left after writing events, whose keys may still be undelivered. */
+        boolean involvesServer(String name) {
+            return getServers().contains(name)
+                    || room.getChains().getOrigins().stream()
+                            .anyMatch(origin -> origin.getCertificate().name().equals(name));
+        }
+
         boolean hasMember(String userId) {
             return isMember(state.getMembership(userId));
         }

@@ -38,8 +38,7 @@ record KeyMailboxHandler(
 
     @Override
     public Set<String> listSharedRoomServers(String origin, String destination) {
-        return EncryptedRooms.collectServers(rooms.streamRooms()
-                .filter(room ->
-                        room.getServers().contains(origin) && room.getServers().contains(destination)));
+        return EncryptedRooms.collectServers(
+                rooms.streamRooms().filter(room -> room.involvesServer(origin) && room.involvesServer(destination)));
     }
 }

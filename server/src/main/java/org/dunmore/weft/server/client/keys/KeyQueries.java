@@ -1,11 +1,11 @@
 package org.dunmore.weft.server.client.keys;
 
 import java.util.HashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.Identifiers;
@@ -25,12 +25,12 @@ import tools.jackson.databind.node.ObjectNode;
 final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
     private static final int MAX_CLAIMS_PER_REQUEST = 4096;
-    
-// The records that one response reads. Further users are failures, which clients query again.
-private static final int MAX_RESPONSE_BYTES = 4 << 20;
-private static final int MAX_RESPONSE_BYTES_PER_SERVER = 1 << 20;
 
-private static final String FAILURES = "failures";
+    // The records that one response reads. Further users are failures, which clients query again.
+    private static final int MAX_RESPONSE_BYTES = 4 << 20;
+    private static final int MAX_RESPONSE_BYTES_PER_SERVER = 1 << 20;
+
+    private static final String FAILURES = "failures";
     static final String ONE_TIME_KEYS = "one_time_keys";
 
     private final ServerContext context;
@@ -64,22 +64,22 @@ private static final String FAILURES = "failures";
         ObjectNode response = JsonFields.createObject();
         List.of(UserKeys.DEVICE_KEYS, FAILURES).forEach(response::putObject);
         Stream.of(KeyUsage.values()).forEach(usage -> response.putObject(getSectionName(usage)));
- Map<String, Integer> byteCounts = new HashMap<>();
- AtomicInteger totalBytes = new AtomicInteger();
+        Map<String, Integer> byteCounts = new HashMap<>();
+        AtomicInteger totalBytes = new AtomicInteger();
         return remoteKeys
                 .refreshRecords(deviceIdsByUser.keySet())
                 .thenCompose(availabilities -> runInSlices(deviceIdsByUser, (userId, deviceIds) -> {
                     String serverName = Identifiers.getServerName(userId);
- if (byteCounts.getOrDefault(serverName, 0) > MAX_RESPONSE_BYTES_PER_SERVER || totalBytes.get() > MAX_RESPONSE_BYTES) {
- addFailure(response, userId);
- return;
- }
- UserKeys keys = findUserKeys(userId);
- int byteCount = keys == null ? 0 : JsonFields.serializeValue(keys.object()).length;
- byteCounts.merge(serverName, byteCount, Integer::sum);
- totalBytes.addAndGet(byteCount);
-                    Availability availability =
-                            availabilities.getOrDefault(serverName, Availability.REACHABLE);
+                    if (byteCounts.getOrDefault(serverName, 0) > MAX_RESPONSE_BYTES_PER_SERVER
+                            || totalBytes.get() > MAX_RESPONSE_BYTES) {
+                        addFailure(response, userId);
+                        return;
+                    }
+                    UserKeys keys = findUserKeys(userId);
+                    int byteCount = keys == null ? 0 : JsonFields.serializeValue(keys.object()).length;
+                    byteCounts.merge(serverName, byteCount, Integer::sum);
+                    totalBytes.addAndGet(byteCount);
+                    Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
                     // An earlier release stores no keys.
                     if (keys != null
                             || availability == Availability.REACHABLE
@@ -126,6 +126,7 @@ private static final String FAILURES = "failures";
         }
         ObjectNode response = JsonFields.createObject();
         response.putObject(ONE_TIME_KEYS);
+        context.gateway().syncBeforeResponse();
         parseClaims(query)
                 .forEach((device, algorithm) ->
                         addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm)));

@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client.keys;
 
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ final class ToDeviceMessages {
     private static final int MAX_PAYLOAD_BYTES = 16 << 10;
 
     private static final int MAX_MESSAGES_PER_PAYLOAD = 16;
- private static final int MAX_UNKNOWN_DEVICE_BYTES = 4 << 20;
+    private static final int MAX_UNKNOWN_DEVICE_BYTES = 4 << 20;
     private static final String TRANSACTION_HASHES = "hashes";
     private static final String ALL_DEVICES = "*";
 
@@ -50,7 +50,7 @@ final class ToDeviceMessages {
     private final Devices devices;
     private final DeviceInboxes inboxes;
     private final JsonTable transactions;
- private final Map<String, Long> unknownDeviceBytes = new HashMap<>();
+    private final Map<String, Long> unknownDeviceBytes = new HashMap<>();
 
     private record DeviceMessage(DeviceAddress recipient, ObjectNode content) {}
 
@@ -112,15 +112,19 @@ final class ToDeviceMessages {
                         Collectors.toList()));
         List<DeviceMessage> localMessages =
                 Objects.requireNonNullElse(messagesByServer.remove(context.serverName()), List.of());
-        messagesByServer.keySet().forEach(destination -> requireQueue(senderId, destination));
+        messagesByServer.forEach((destination, remoteMessages) -> requireQueue(senderId, destination, remoteMessages));
         localMessages.forEach(message -> deliverMessage(senderId, senderId, type, message));
         messagesByServer.forEach(
                 (destination, remoteMessages) -> sendPayloads(senderId, type, destination, remoteMessages.iterator()));
     }
 
-    private void requireQueue(String senderId, String destination) {
+    private void requireQueue(String senderId, String destination, List<DeviceMessage> messages) {
         MailboxGateway mailbox = context.gateway().getMailbox();
-        EncryptionPolicy.requireMailbox(destination, mailbox.getAvailability(destination));
+        // A server that has published keys and then returned to an earlier release gets its messages after the next
+        // upgrade.
+        if (messages.stream().noneMatch(message -> mailbox.hasRecord(message.recipient.userId()))) {
+            EncryptionPolicy.requireMailbox(destination, mailbox.getAvailability(destination));
+        }
         if (!mailbox.hasQuota(senderId, destination)) {
             throw MatrixException.createLimitExceededError(
                     "the user's undelivered to-device messages for " + destination
@@ -157,12 +161,14 @@ final class ToDeviceMessages {
     }
 
     /** Returns whether {@code device} exists, or can still return from the server log and {@code source} is within its quota. */
- private boolean admitMessage(String source, DeviceAddress device, byte[] event) {
- return devices.hasDevice(device.userId(), device.deviceId())
- || (devices.mayLackDevice(device.userId(), device.deviceId()) && unknownDeviceBytes.merge(source, (long) event.length, Long::sum) <= MAX_UNKNOWN_DEVICE_BYTES);
- }
+    private boolean admitMessage(String source, DeviceAddress device, byte[] event) {
+        return devices.hasDevice(device.userId(), device.deviceId())
+                || (devices.mayLackDevice(device.userId(), device.deviceId())
+                        && unknownDeviceBytes.merge(source, (long) event.length, Long::sum)
+                                <= MAX_UNKNOWN_DEVICE_BYTES);
+    }
 
- private static List<DeviceMessage> parseMessages(JsonFields contentsByUser) {
+    private static List<DeviceMessage> parseMessages(JsonFields contentsByUser) {
         List<DeviceMessage> messages = new ArrayList<>();
         for (String userId : contentsByUser.object().propertyNames()) {
             JsonFields contents = contentsByUser.getObject(JsonFields.requireUserId("each key of messages", userId));
