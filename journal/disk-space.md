@@ -45,7 +45,7 @@ The guess was that a left room serves only its former members. Other servers nee
 | A bundle with a new invite omits the history that the server once held | It carries the whole room for a former member, also if that still holds it |
 
 With two real servers and 10,000 messages of 1.3 kB, the data directory shrank from 37 MB to 0.4 MB, and a rejoin took 0.8 s. The peer ran data format 6. A current peer, now alone in the room, then copied it back as 10 MB of its server log.
-That run also showed that a request of format 6 does not prove its event's room, so such a top-level server keeps the room from being deleted.
+That run also showed that a request of format 6 does not prove its event's room, so a deletion now needs a top-level server of this release.
 
 A stale or hostile member can make the server fetch the room again, once in each quarantine. Ignoring such lists after an own leave would stop that, but a backup with an outdated tombstone would then lose a joined room.
 

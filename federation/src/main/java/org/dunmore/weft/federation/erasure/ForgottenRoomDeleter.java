@@ -126,9 +126,12 @@ public final class ForgottenRoomDeleter {
     }
 
     /** The erasure request of an earlier release has only the event's ID, which a tombstone cannot assign to the room. */
-    private boolean hasEarlierReleaseAtTopLevel(Room room) {
-        return gateway.getPeerStatuses().stream()
-                .anyMatch(peer -> peer.earlierRelease() && topLevelServers.includesServer(room, peer.name()));
+    private boolean canTombstoneConfirmErasures(Room room) {
+        return topLevelServers.getServerNames(room).isEmpty()
+                || gateway.getPeerStatuses().stream()
+                        .anyMatch(peer -> peer.releaseKnown()
+                                && peer.missingRoomVersions().isEmpty()
+                                && topLevelServers.includesServer(room, peer.name()));
     }
 
     private void deleteRoom(Room room) {
@@ -193,7 +196,7 @@ public final class ForgottenRoomDeleter {
             return !room.isDeleted()
                     && !mayReceiveEvents(room)
                     && updateTimer(room)
-                    && !hasEarlierReleaseAtTopLevel(room);
+                    && canTombstoneConfirmErasures(room);
         }
     }
 }
