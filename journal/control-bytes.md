@@ -22,6 +22,11 @@ so six runs give only the rough size of a gain in time. The bytes repeat well.
 
 In one run each of simulated `camps`, the uplinks' control bytes were 1,354, 689 and 471 kB, and the heals 142, 115 and 129 s. Duplicates of the gap varied by more than the second step saves.
 
+Those runs precede the link scheduler. With it, on seeds 13 to 18, both steps together take the heal at 16 kbit/s from 142–232 s to 116–127 s, and at 32 kbit/s from 82–99 s to 71–86 s.
+
+Real servers did not confirm the gain in time. Without the link scheduler, one run each at 32 kbit/s took 249 s before and 240 s after, against 71 to 78 s simulated, and the link carried 1.97 and 1.86 MB
+instead of 0.6. Those further bytes were not analyzed.
+
 Two servers that reconnect with 40 equal rooms exchange 295 IP bytes a room instead of 664, with the handshake and 25 s of upkeep. Rooms with more origins or a gap cost more.
 
 ## Batches
