@@ -2,5 +2,6 @@
 import "./client/alerts.js";
 import "./client/attachments.js";
 import "./client/composing.js";
+import "./client/readers.js";
 import "./client/relations.js";
 import "./client/search.js";

@@ -7,6 +7,7 @@ import { LateMessages } from "./late.js";
 import { ModerationHistory } from "./moderation.js";
 import { RoomNetwork } from "./network.js";
 import { Reactions } from "./reactions.js";
+import { Readers } from "./readers.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId, readValue, writeValue } from "./storage.js";
 import { RelationTargets } from "./targets.js";
@@ -37,6 +38,8 @@ export class Room {
   targets = new RelationTargets(this);
   /** @type {Reactions} */
   reactions = new Reactions(this);
+  /** @type {Readers} */
+  readers = new Readers(this);
   membersTask = new Task();
   /** Both counts are 0 until a sync has the room. */
   joinedCount = 0;

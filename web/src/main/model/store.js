@@ -154,6 +154,7 @@ class Store {
     if (this.panel === "chat") {
       room.unread.recordViewport();
       room.late.startLabelRequest();
+      room.readers.startRequest();
       room.moderation.startTargetRequest();
       room.moderation.startLineageRequest();
     }

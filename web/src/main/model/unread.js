@@ -29,8 +29,8 @@ export class UnreadTracker {
   /** @type {Set<string>} */
   #seenIds = new Set();
   #readIndex = -1;
-  /** @type {UnreadTracker["lastArrival"] | undefined} */
-  #pendingReceipt;
+  /** @type {Map<"m.read" | "m.read.private", string>} the event ID of each unconfirmed receipt, by its type */
+  #pendingReceipts = new Map();
   #listTask = new Task(REQUEST_INTERVAL_MILLIS);
   #receiptTask = new Task(REQUEST_INTERVAL_MILLIS);
   #room;
@@ -106,8 +106,9 @@ export class UnreadTracker {
     );
   }
 
-  markAllRead() {
-    this.#pendingReceipt = this.lastArrival;
+  /** @param {boolean} hasSeenMessages whether the unread messages were on the screen; only then do other users learn of it */
+  markAllRead(hasSeenMessages = false) {
+    this.#pendingReceipts.set(hasSeenMessages ? "m.read" : "m.read.private", this.lastArrival.eventId);
     this.#hasAllMessages = true;
     this.#dropMessages(this.lastArrival.index);
     notifyChange();
@@ -132,17 +133,18 @@ export class UnreadTracker {
       notifyChange();
     }
     const hasSeenBothEnds = !timeline.anchor && !timeline.edges.f && (!first || first !== firstUnseen);
-    if (this.#hasAllMessages ? !firstUnseen : hasSeenBothEnds) this.markAllRead();
+    if (this.#hasAllMessages ? !firstUnseen : hasSeenBothEnds) this.markAllRead(true);
   }
 
   sendPendingReceipt() {
-    const receipt = this.#pendingReceipt;
+    const [receipt] = this.#pendingReceipts;
     if (!receipt) return;
+    const [type, eventId] = receipt;
     this.#receiptTask.startIfDue(async () => {
-      const path = encodePath`/rooms/${this.#room.id}/receipt/m.read.private/${receipt.eventId}`;
+      const path = encodePath`/rooms/${this.#room.id}/receipt/${type}/${eventId}`;
       // The receipt may be delayed. It must not cover later arrivals that precede its event in the history.
       await callApi("POST", path, { "org.dunmore.weft.arrival_order": true });
-      if (this.#pendingReceipt === receipt) this.#pendingReceipt = undefined;
+      if (this.#pendingReceipts.get(type) === eventId) this.#pendingReceipts.delete(type);
     });
   }
 

@@ -115,6 +115,10 @@ export const FRENCH = {
   heldByAtLeast: "Enregistré ; présent sur au moins {holders} des {count} serveurs",
   fileAnnounced:
     "Enregistré ; annoncé à au moins {holders} des {count} serveurs. Le fichier reste sur votre serveur tant que personne ne l’ouvre",
+  readBy: "Lu par {count}",
+  unnamedReaders: "Et {count} sur d’autres serveurs, qui n’envoient pas de noms dans un salon de cette taille.",
+  readersHint:
+    "Ces personnes ont affiché la discussion jusqu’à ce message. Celles d’un serveur injoignable apparaîtront au retour de sa liaison.",
   hiddenBySeal: "Masqué : personne d’autre ne voit ce message",
   youAreSealed:
     "Un modérateur a masqué votre compte ou votre serveur. Personne ne voit vos nouveaux messages dans ce salon.",

@@ -31,8 +31,8 @@ export function ErrorText({ error }) {
   );
 }
 
-/** @param {{label: TextKey, action: () => unknown, class?: string}} props */
-export function Button({ label, action, class: className }) {
+/** @param {{label: TextKey, parameters?: Record<string, number>, action: () => unknown, class?: string}} props */
+export function Button({ label, parameters, action, class: className }) {
   const { isRunning, error, runAction } = useAction();
   return h(
     Fragment,
@@ -40,7 +40,7 @@ export function Button({ label, action, class: className }) {
     h(
       "button",
       { type: "button", class: className, "aria-busy": isRunning, onClick: () => runAction(action) },
-      getText(label),
+      getText(label, parameters),
     ),
     h(ErrorText, { error }),
   );

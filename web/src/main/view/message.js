@@ -19,6 +19,7 @@ import { LinkedText, MessageBody } from "./message-body.js";
 import { h, memoizeComponent } from "./preact.js";
 import { Quotation } from "./quotation.js";
 import { ReactionBar, showReactionDialog } from "./reactions.js";
+import { renderReaderButton } from "./readers.js";
 import { getRoomTitle } from "./room-list.js";
 
 /**
@@ -27,6 +28,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {number} [holderCount] for the user's own messages
  * @property {boolean} [isLowerBound]
  * @property {number} [serverCount]
+ * @property {number} [readerCount] without the sender and the user
  *
  * @typedef {object} References
  * @property {MatrixEvent | null | undefined} target the event that the message answers or edits
@@ -94,6 +96,7 @@ function Message(props) {
       event.unsigned?.["org.dunmore.weft.concurrent_with_ban"] && renderLabel("error", getText("concurrentWithBan")),
       !isRedacted(event) && [
         renderHolders(event, props),
+        props.readerCount ? renderReaderButton(room, event, props.readerCount) : null,
         h(
           "div",
           { class: "message-actions" },
@@ -159,7 +162,11 @@ export function renderOutgoingMessage(room, message) {
       "footer",
       { class: "detail" },
       renderSendState(room, message),
-      isRefused && isText && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
+      isRefused &&
+        isText &&
+        room.section === "join" &&
+        !room.state.isEncrypted() &&
+        h(Button, { label: "edit", action: editMessage }),
       (isFinal || !eventId) && h(Button, { label: isFinal ? "discard" : "cancel", action: removeMessage }),
     ),
   );

@@ -50,7 +50,11 @@ function renderRows(room, event) {
       ...room.network.getHolders(event),
       serverCount: room.network.status?.server_count,
     };
-  const row = renderMessage(room, event, { arrivalTime: room.late.arrivalTimesById.get(event.event_id), ...delivery });
+  const row = renderMessage(room, event, {
+    arrivalTime: room.late.arrivalTimesById.get(event.event_id),
+    readerCount: room.readers.countsByEventId.get(event.event_id),
+    ...delivery,
+  });
   if (event.event_id !== room.unread.dividerId) return [row];
   return [h("li", { key: "divider", class: "divider" }, getText("newMessages")), row];
 }

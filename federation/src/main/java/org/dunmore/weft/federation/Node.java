@@ -57,6 +57,8 @@ import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.pull.Pulls;
+import org.dunmore.weft.federation.receipt.ReceiptExchange;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomComparison;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
@@ -113,6 +115,7 @@ public final class Node implements Protocol, RoomGateway {
     private final RemovalSearch removalSearch;
     private final RoomComparison roomComparison;
     private final RoomRecovery recovery;
+    private final ReceiptExchange receipts;
     private final Bundles bundles;
     private final LogHost logHost;
     private final ServerLog serverLog;
@@ -160,6 +163,7 @@ public final class Node implements Protocol, RoomGateway {
         invites = new Invites(context, peers, outbox, pulls, this);
         new RemovalDelivery(context, outbox).startDelivery();
         offers = new Offers(context);
+        receipts = new ReceiptExchange(context, peers, replicator);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator, recovery::isReady);
         roomComparison = new RoomComparison(context, peers, replicator);
@@ -170,6 +174,7 @@ public final class Node implements Protocol, RoomGateway {
                 invites,
                 pulls,
                 recovery,
+                receipts,
                 () -> requireNonNull(eraser),
                 this::getMailbox);
         logHost = new LogHost(context, peers::isStorageAvailable);
@@ -222,6 +227,11 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public Mailbox getMailbox() {
         return mailbox;
+    }
+
+    @Override
+    public ReceiptGate getReceipts() {
+        return receipts;
     }
 
     public LogHost getLogHost() {
@@ -608,6 +618,9 @@ public final class Node implements Protocol, RoomGateway {
                 }
                 case Message.Pull pull -> {
                     return pulls.handleMessage(connection, pull);
+                }
+                case Message.ReadReceipts readReceipts -> {
+                    return receipts.handleMessage(connection, readReceipts);
                 }
                 case Message.Answer answer -> outbox.handleAnswer(connection, answer);
                 case Offer offer -> {

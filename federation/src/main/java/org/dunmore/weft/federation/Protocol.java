@@ -11,6 +11,7 @@ import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
+import org.dunmore.weft.federation.wire.ReceiptMessage;
 import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 
 /**
@@ -33,6 +34,7 @@ public interface Protocol {
             BatchCodec.FEATURE,
             IdShortener.FEATURE,
             LinkMessage.FEATURE,
+            ReceiptMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,

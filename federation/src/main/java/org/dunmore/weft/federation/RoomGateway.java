@@ -13,6 +13,7 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 
@@ -87,6 +88,8 @@ public interface RoomGateway {
 
     /** Delays the response of the running query handler until its writes are durable. */
     default void syncBeforeResponse() {}
+
+    ReceiptGate getReceipts();
 
     /** Returns the store through which replicated tables must be written. */
     ReplicatedStore getReplicatedStore();

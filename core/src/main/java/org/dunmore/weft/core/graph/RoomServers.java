@@ -64,6 +64,16 @@ public final class RoomServers {
         return Collections.unmodifiableSet(joinedCounts.keySet());
     }
 
+    public int countJoinedUsers() {
+        updateCounts();
+        return joinedCounts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    public int countJoinedUsers(String serverName) {
+        updateCounts();
+        return joinedCounts.getOrDefault(serverName, 0);
+    }
+
     public boolean isJoined(String serverName) {
         updateCounts();
         return joinedCounts.containsKey(serverName);

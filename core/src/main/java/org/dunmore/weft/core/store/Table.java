@@ -167,6 +167,11 @@ public enum Table {
     ROOM_DELETION_TIMERS(0xDC),
     DELETED_MEMBERSHIPS(0xDD),
 
+    // Read receipts between servers: 0xF4-0xF7
+    SIGNED_RECEIPTS(0xF4),
+    UNAPPLIED_RECEIPTS(0xF5),
+    READER_COUNTS(0xF6),
+
     // Media: 0x80-0x8F
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81, Kind.PRIMARY),

@@ -40,6 +40,7 @@ public final class BundleExport {
     /** The rooms in which the recipient may need notices. */
     private final ArrayDeque<Room> noticeRooms = new ArrayDeque<>();
 
+    private final ArrayDeque<Room> receiptRooms = new ArrayDeque<>();
     private final ArrayDeque<Supplier<List<Message.Pull>>> pullParts;
 
     private final MailboxExport mailbox;
@@ -139,6 +140,10 @@ public final class BundleExport {
                         MessageCodec.encode(new Message.Heads(next.getKey(), currentRoom.getRepeatedHeads()))));
             }
             records.add(BundleRecord.fromMessage(new Message.Heads(next.getKey(), currentRoom.getHeads())));
+        } else if (!receiptRooms.isEmpty()) {
+            bundles.readReceipts
+                    .listBundleMessages(receiptRooms.remove(), serverName)
+                    .forEach(message -> records.add(BundleRecord.fromMessage(message)));
         } else if (!noticeRooms.isEmpty()) {
             addNotices();
         } else if (!pullParts.isEmpty()) {
@@ -174,6 +179,8 @@ public final class BundleExport {
         }
         if (!replica.isMember(serverName)) {
             noticeRooms.add(replica.getRoom());
+        } else {
+            receiptRooms.add(replica.getRoom());
         }
         OfflinePackExport export = wholeHistory
                 ? OfflinePackExport.openExport(replica, serverName, List.of(), new int[0])

@@ -277,6 +277,10 @@ public final class BundleImport {
             case ErasureReceipt receipt -> bundles.eraser.get().applyReceipt(writer, receipt);
             case Message.Mailbox mail -> bundles.mailbox.get().applyBundleMessage(mail.body());
             case Message.ProofList page -> bundles.eraser.get().applyProofPage(page);
+            case Message.ReadReceipts receipts -> {
+                finishRoom();
+                bundles.readReceipts.applyBundleMessage(writer, receipts);
+            }
             case Message.Pull pull -> {
                 finishRoom();
                 bundles.pulls.applyBundleMessage(writer, pull);

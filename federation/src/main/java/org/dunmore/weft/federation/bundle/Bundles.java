@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.mailbox.Mailbox;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.pull.Pulls;
+import org.dunmore.weft.federation.receipt.ReceiptExchange;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
@@ -31,6 +32,7 @@ public final class Bundles {
     final InviteReceipts receipts;
     final InviteBundles inviteBundles;
     final Pulls pulls;
+    final ReceiptExchange readReceipts;
     final Supplier<Eraser> eraser;
     final Supplier<Mailbox> mailbox;
     final ErasureReceipts erasureReceipts;
@@ -45,6 +47,7 @@ public final class Bundles {
             Invites invites,
             Pulls pulls,
             RoomRecovery recovery,
+            ReceiptExchange readReceipts,
             Supplier<Eraser> eraser,
             Supplier<Mailbox> mailbox) {
         this.mailbox = mailbox;
@@ -55,6 +58,7 @@ public final class Bundles {
         inviteBundles = invites.getBundles();
         this.pulls = pulls;
         this.eraser = eraser;
+        this.readReceipts = readReceipts;
         this.recovery = recovery;
         recoveryRequests = new RecoveryRequests(context.store());
         erasureReceipts = new ErasureReceipts(context.store());

@@ -453,6 +453,9 @@ public sealed interface Message {
 
     record LinkControl(LinkMessage body) implements Message {}
 
+    /** {@code shareCount} is the number of peers that share the budget for receipts on the sender's uplink. */
+    record ReadReceipts(RoomId roomId, int shareCount, ReceiptMessage body) implements Message {}
+
     /** A message that sets up or carries a relayed connection. */
     record Relay(RelayMessage body) implements Message {}
 

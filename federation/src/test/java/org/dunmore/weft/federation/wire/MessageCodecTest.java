@@ -143,6 +143,14 @@ class MessageCodecTest {
             new Message.Pull(room, Message.PullSubject.PROOFS, Message.PullStep.ANSWER, bytes),
             new Message.ErasureRequest(room, id, 604_800_000L, bytes),
             new Message.ProofListRequest(room, 7),
+            new Message.ReadReceipts(room, 3, new ReceiptMessage.Digest(-1)),
+            new Message.ReadReceipts(
+                    room, 3, new ReceiptMessage.Inventory(5, List.of(new ReceiptMessage.Inventory.Entry(-2, 7)))),
+            new Message.ReadReceipts(
+                    room,
+                    3,
+                    new ReceiptMessage.Batch(List.of(new ReadReceipt(
+                            "@a:b", 1, 7, List.of(new ReadReceipt.ReadRange(1, true, List.of(id))), new byte[64])))),
             new Message.ProofList(room, 7, true, List.of(new ProofEntry(id, new ErasureProof(new byte[64], bytes))), 9),
             new Message.ErasureReceipt(room, id, false, null),
             new Message.ErasureReceipt(room, id, true, new ErasureProof(new byte[64], bytes)),

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
@@ -24,8 +26,11 @@ import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
+import org.dunmore.weft.federation.wire.ReadReceipt;
+import org.jspecify.annotations.Nullable;
 
 /** Federation as the client API sees it, under a test's control. */
 final class FakeGateway implements RoomGateway {
@@ -99,6 +104,23 @@ final class FakeGateway implements RoomGateway {
     @Override
     public FakeMailbox getMailbox() {
         return mailbox;
+
+    }
+
+    @Override
+    public ReceiptGate getReceipts() {
+        return new ReceiptGate() {
+            @Override
+            public void publishReceipt(Room room, String subject, List<ReadReceipt.ReadRange> ranges) {}
+
+            @Override
+            public @Nullable ReadReceipt findReceipt(Room room, String subject) {
+                return null;
+            }
+
+            @Override
+            public void setListener(BiConsumer<Room, String> listener) {}
+        };
     }
 
     @Override

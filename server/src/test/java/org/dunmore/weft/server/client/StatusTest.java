@@ -27,7 +27,13 @@ class StatusTest {
         amal.get(prefix + "/holders/" + eventId)
                 .assertBody("{'holder_count':1,'server_count':1,'server_set_id':'" + serverSetId + "'}");
         User outsider = server.registerUser("bo");
-        for (String path : List.of("/status", "/late", "/late_times?indexes=1", "/unread", "/holders/" + eventId)) {
+        String badgesPath = "/_weft/client/v1/badges?rooms=" + roomId;
+        amal.get(badgesPath)
+                .assertBody("{'rooms':{'" + roomId + "':{'server_count':1,'unreachable_count':1,'late_count':0}}}");
+        amal.get(badgesPath + ",malformed").assertError(400, "M_INVALID_PARAM");
+        outsider.get(badgesPath).assertBody("{'rooms':{}}");
+        for (String path : List.of(
+                "/status", "/late", "/late_times?indexes=1", "/readers?indexes=1", "/unread", "/holders/" + eventId)) {
             outsider.get(prefix + path).assertError(403, "M_FORBIDDEN");
         }
     }

@@ -36,7 +36,7 @@ final class LastUserEvents {
         return result;
     }
 
-    private static boolean isUserEvent(StoredEvent event) {
+    static boolean isUserEvent(StoredEvent event) {
         return event.isAccepted() && !event.isMerge();
     }
 }

@@ -8,11 +8,13 @@ import java.util.HexFormat;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.Memberships;
+import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.server.ServerContext;
@@ -23,6 +25,7 @@ import org.dunmore.weft.server.client.common.RateLimiter;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.timeline.TimelineAccess;
 import org.dunmore.weft.server.client.timeline.TimelineApi;
+import org.dunmore.weft.server.client.userdata.MessageReaders;
 import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -36,6 +39,8 @@ public final class StatusEndpoints {
     private static final String PREFIX = "/_weft/client/v1/rooms/{roomId}";
     private static final int MAX_LATE_PAGE_SIZE = 500;
     private static final int MAX_LATE_PAGE_CHARACTERS = 1 << 20;
+    private static final int MAX_READER_INDEXES = 50;
+    private static final int MAX_READER_NAMES = 1000;
     /** Each count of holders sends a request to every reachable member server. */
     private static final int HOLDERS_BURST_COUNT = 20;
 
@@ -50,6 +55,7 @@ public final class StatusEndpoints {
     private final TimelineApi timeline;
     private final Reachability reachability;
     private final RoomBadges badges;
+    private final Receipts receipts;
 
     public StatusEndpoints(
             ServerContext context,
@@ -63,6 +69,7 @@ public final class StatusEndpoints {
         this.context = context;
         this.routes = routes;
         this.rooms = rooms;
+        this.receipts = receipts;
         lateArrivals = new LateArrivals(context);
         badges = new RoomBadges(context, lateArrivals, timeline, receipts);
         holdersLimiter =
@@ -73,6 +80,7 @@ public final class StatusEndpoints {
         routes.getRouter().addRoute("GET", PREFIX + "/status", this::getStatus);
         routes.getRouter().addAsyncRoute("GET", PREFIX + "/late", this::listLateMessages);
         routes.getRouter().addRoute("GET", PREFIX + "/late_times", this::listLateTimes);
+        routes.getRouter().addRoute("GET", PREFIX + "/readers", this::listReaders);
         routes.getRouter().addRoute("GET", PREFIX + "/unread", this::getUnreadRange);
         routes.getRouter()
                 .addRoute(
@@ -173,19 +181,50 @@ public final class StatusEndpoints {
         Room room = getRoom(request, session);
         int joinPosition = findJoinPosition(room, session.userId());
         ObjectNode response = JsonFields.createObject();
-        // With more values than the limit, the last element holds commas and fails the check.
-        for (String index : request.getQueryParameter("indexes").split(",", MAX_LATE_PAGE_SIZE)) {
-            if (!index.matches("[0-9]{1,9}")) {
-                throw MatrixException.createInvalidParameterError(
-                        "indexes must be 1 to " + MAX_LATE_PAGE_SIZE + " arrival indexes, separated by commas");
-            }
-            int position = Integer.parseInt(index);
+        for (int position : parseIndexes(request, MAX_LATE_PAGE_SIZE)) {
             lateArrivals
                     .listMessages(room, Math.max(position, joinPosition), position + 1, 1)
                     .messages()
-                    .forEach(message -> response.put(index, message.arrivalMillis()));
+                    .forEach(message -> response.put(Integer.toString(position), message.arrivalMillis()));
         }
         return Response.fromJson(response);
+    }
+
+    /** Omits the events that nobody has read, and those that the user may not see. */
+    private Response listReaders(Request request) {
+        Session session = routes.authenticateRequest(request);
+        Room room = getRoom(request, session);
+        int maxNameCount = request.getQueryInteger("limit", MAX_READER_NAMES, MAX_READER_NAMES);
+        ReadAccess access = timeline.getView(room).getAccess(session.userId());
+        MessageReaders roomReaders = receipts.loadReaders(room);
+        ObjectNode response = JsonFields.createObject();
+        for (int position : parseIndexes(request, MAX_READER_INDEXES)) {
+            if (position < room.getLength()
+                    && LastUserEvents.isUserEvent(room.getEvent(position))
+                    && access.canSee(position)) {
+                MessageReaders.Readers readers = roomReaders.findReaders(room.getEvent(position));
+                if (readers.count() > 0) {
+                    ArrayNode userIds = response.putObject(Integer.toString(position))
+                            .put("count", readers.count())
+                            .putArray("user_ids");
+                    readers.userIds().stream()
+                            .sorted(Comparator.comparing(userId -> !userId.equals(session.userId())))
+                            .limit(maxNameCount)
+                            .forEach(userIds::add);
+                }
+            }
+        }
+        return Response.fromJson(response);
+    }
+
+    private static int[] parseIndexes(Request request, int maxCount) {
+        // With more values than the limit, the last element holds commas and fails the check.
+        String[] indexes = request.getQueryParameter("indexes").split(",", maxCount);
+        if (!Stream.of(indexes).allMatch(index -> index.matches("[0-9]{1,9}"))) {
+            throw MatrixException.createInvalidParameterError(
+                    "indexes must be 1 to " + maxCount + " arrival indexes, separated by commas");
+        }
+        return Stream.of(indexes).mapToInt(Integer::parseInt).toArray();
     }
 
     private Response getUnreadRange(Request request) {

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Read receipts and the fully-read marker. Receipts stay on this server. For each receipt type, a user has an unthreaded one, one for the room's main timeline and one for each thread.
+ * Read receipts and the fully-read marker. Public receipts outside threads are shared with the other servers.
+ * For each receipt type, a user has an unthreaded one, one for the room's main timeline and one for each thread.
  */
 public final class Receipts {
     private static final String PUBLIC_TYPE = "m.read";
@@ -64,6 +66,9 @@ public final class Receipts {
     private final KeyValueStore store;
     private final JsonTable storedReceipts;
     private final Function<Room, RoomView> views;
+    private final String serverName;
+    private final ReceiptPublisher publisher;
+    private final ReceiptImporter importer;
     private final Map<RoomId, RoomReceipts> receiptsByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     public Receipts(
@@ -81,6 +86,10 @@ public final class Receipts {
         this.changeListener = changeListener;
         store = context.store();
         storedReceipts = new JsonTable(context.store(), Table.RECEIPTS);
+        serverName = context.serverName();
+        publisher = new ReceiptPublisher(context, this, views);
+        importer = new ReceiptImporter(context, this);
+        importer.startImports();
         context.rooms().addDeletionListener(room -> deleteReceipts(room.getId()));
     }
 
@@ -151,6 +160,42 @@ public final class Receipts {
                 .toList();
     }
 
+    public MessageReaders loadReaders(Room room) {
+        return new MessageReaders(room, this, importer.loadCounts(room));
+    }
+
+    /** Returns the joined users who have a receipt of any type. */
+    List<String> listJoinedReaders(Room room) {
+        return getReceipts(room).byUser.keySet().stream()
+                .filter(userId -> room.getCurrentState().getMembership(userId) == Membership.JOIN)
+                .toList();
+    }
+
+    /** Returns what the user's public receipts cover, except those for single threads. */
+    Stream<ReadPrefix> streamPublicPrefixes(Room room, String userId) {
+        Map<Slot, Receipt> slots = getReceipts(room).byUser.getOrDefault(userId, Map.of());
+        return Stream.of(true, false)
+                .flatMap(coversThreads -> Stream.ofNullable(slots.get(createPublicSlot(coversThreads)))
+                        .map(receipt -> new ReadPrefix(
+                                1, coversThreads, receipt.marker().position())));
+    }
+
+    void storePublicPrefix(Room room, String userId, ReadPrefix prefix, long timestamp) {
+        int threadRoot = prefix.coversThreads() ? ReadMarker.UNTHREADED : ReadMarker.MAIN_TIMELINE;
+        storeReceipt(
+                room,
+                userId,
+                createPublicSlot(prefix.coversThreads()),
+                threadRoot,
+                room.getEvent(prefix.position()),
+                true,
+                timestamp);
+    }
+
+    private static Slot createPublicSlot(boolean coversThreads) {
+        return new Slot(PUBLIC_TYPE, coversThreads ? null : MAIN_THREAD_ID);
+    }
+
     private @Nullable Receipt findArchivedReceipt(Room room, String userId, Slot slot) {
         ObjectNode json = slot.threadId == null ? null : storedReceipts.find(createArchiveKey(room, userId, slot));
         return json == null ? null : Receipt.fromJson(room, json);
@@ -217,11 +262,19 @@ public final class Receipts {
             throw MatrixException.createInvalidParameterError(
                     "thread_id must be main or the ID of an event in the room");
         }
+        List<ReadPrefix> oldPrefixes = streamPublicPrefixes(room, userId).toList();
         storeReceipt(room, userId, new Slot(type, threadId), threadRoot, event, isArrivalOrder, time.getWallMillis());
+        if (!streamPublicPrefixes(room, userId).toList().equals(oldPrefixes)) {
+            publisher.publishReceipt(room, userId);
+        }
     }
 
     /** Returns false if the room still lacks the receipt's event or thread. */
     private boolean importReceipt(Room room, ObjectNode json) {
+        if (!Identifiers.isUserOfServer(json.get("user_id").stringValue(), serverName)) {
+            // In another log order it could cover too much. The other servers deliver the signed receipt again.
+            return true;
+        }
         Slot slot =
                 new Slot(json.get("type").stringValue(), json.get("thread_id").stringValue(null));
         Integer threadRoot = findThreadRoot(room, slot.threadId);

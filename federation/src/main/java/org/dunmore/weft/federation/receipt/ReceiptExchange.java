@@ -1,0 +1,255 @@
+package org.dunmore.weft.federation.receipt;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Gatherers;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.reconcile.Replicator;
+import org.dunmore.weft.federation.reconcile.RoomLink;
+import org.dunmore.weft.federation.reconcile.RoomReplica;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.ReceiptMessage;
+import org.dunmore.weft.federation.wire.ReceiptMessage.Batch;
+import org.dunmore.weft.federation.wire.ReceiptMessage.Digest;
+import org.dunmore.weft.federation.wire.ReceiptMessage.Inventory;
+import org.dunmore.weft.federation.wire.ReadReceipt;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates read receipts over the links that a room already has (docs/receipts.md). A new receipt follows the eager
+ * links. Digests repair what a split, a restore or a relay has lost. It dials nobody, and is silent while nobody reads.
+ */
+public final class ReceiptExchange implements ReceiptGate {
+    private static final long SWEEP_INTERVAL_MILLIS = 1000;
+    private static final int ROOMS_PER_SWEEP = 100;
+
+    /** All links of a room compare digests once its receipts have not changed for this long. */
+    private static final long QUIET_MILLIS = 30_000;
+
+    private static final long MAX_COMPARISON_DELAY_MILLIS = 900_000;
+    private static final int MESSAGE_COST = 200;
+    private static final int SIGNATURE_COST = 300;
+    private static final int ROW_COST = 5;
+
+    private final NodeContext context;
+    private final Scheduler scheduler;
+    private final PeerManager peers;
+    private final Replicator replicator;
+    private final ReceiptStore store;
+    private final ReceiptSender sender;
+    private final Alarm sweepAlarm;
+
+    /** The rooms with receipts, in the order of their next sweep. */
+    private final SequencedMap<RoomId, RoomChannels> rooms = new LinkedHashMap<>();
+
+    private BiConsumer<Room, String> listener = (_, _) -> {};
+
+    public ReceiptExchange(NodeContext context, PeerManager peers, Replicator replicator) {
+        this.context = context;
+        this.peers = peers;
+        this.replicator = replicator;
+        scheduler = context.scheduler();
+        store = new ReceiptStore(context, peers.getDirectory());
+        sender = new ReceiptSender(context, this::mayExchange);
+        sweepAlarm = new Alarm(scheduler, this::sweepRooms);
+        context.rooms().addDeletionListener(room -> rooms.remove(room.getId()));
+        context.rooms().getRooms().stream().filter(store::hasReceipts).forEach(this::getChannels);
+    }
+
+    @Override
+    public void publishReceipt(Room room, String subject, List<ReadRange> ranges) {
+        store.signReceipt(room, subject, ranges);
+        getChannels(room).forwardReceipt(subject);
+    }
+
+    @Override
+    public @Nullable ReadReceipt findReceipt(Room room, String subject) {
+        return store.findReceipt(room, subject);
+    }
+
+    @Override
+    public void setListener(BiConsumer<Room, String> newListener) {
+        listener = newListener;
+    }
+
+    /** Returns the cost of {@code message}. Throws {@link MalformedDataException} for a forged receipt. */
+    public long handleMessage(Connection connection, Message.ReadReceipts message) {
+        Room room = context.rooms().findRoom(message.roomId());
+        if (room == null) {
+            return MESSAGE_COST;
+        }
+        ReceiptChannel channel = getChannels(room).getChannel(connection);
+        sender.setShareCount(connection, message.shareCount());
+        if (!mayExchange(channel)) {
+            // The join of either server may still be on its way.
+            channel.scheduleRetry(scheduler.getNow());
+            return MESSAGE_COST;
+        }
+        long cost = applyMessage(channel, message.body());
+        sender.scheduleOutput(channel);
+        return MESSAGE_COST + cost;
+    }
+
+    /** Returns all receipts of {@code room}, if {@code serverName} may have them. */
+    public List<Message.ReadReceipts> listBundleMessages(Room room, String serverName) {
+        return !sharesRoom(room, serverName)
+                ? List.of()
+                : store.loadReceipts(room).stream()
+                        .gather(Gatherers.windowFixed(Batch.MAX_RECEIPTS))
+                        .map(receipts -> new Message.ReadReceipts(room.getId(), 0, new Batch(receipts)))
+                        .toList();
+    }
+
+    public void applyBundleMessage(String writerName, Message.ReadReceipts message) {
+        Room room = context.rooms().findRoom(message.roomId());
+        if (room != null && sharesRoom(room, writerName) && message.body() instanceof Batch batch) {
+            batch.receipts().forEach(receipt -> importReceipt(room, receipt));
+        }
+    }
+
+    private long applyMessage(ReceiptChannel channel, ReceiptMessage body) {
+        List<ReadReceipt> receipts = body instanceof Batch ? List.of() : store.loadReceipts(channel.room);
+        long cost = (long) ROW_COST * receipts.size();
+        switch (body) {
+            case Digest digest -> channel.handleDigest(digest, receipts);
+            case Inventory inventory -> {
+                channel.handleInventory(inventory, receipts);
+                cost += inventory.entries().size();
+            }
+            case Batch batch -> {
+                batch.receipts().forEach(receipt -> receiveReceipt(channel, receipt));
+                cost += (long) SIGNATURE_COST * batch.receipts().size();
+            }
+        }
+        return cost;
+    }
+
+    private void receiveReceipt(ReceiptChannel source, ReadReceipt receipt) {
+        switch (importReceipt(source.room, receipt)) {
+            case STORED -> source.cancelReceipt(receipt.subject());
+            case OUTDATED -> {}
+            case UNKNOWN_SUBJECT -> source.scheduleRetry(scheduler.getNow());
+            case FORGED ->
+                throw new MalformedDataException("invalid signature on the read receipt of " + receipt.subject());
+        }
+    }
+
+    private ReceiptStore.Outcome importReceipt(Room room, ReadReceipt receipt) {
+        ReceiptStore.Outcome outcome = store.importReceipt(room, receipt);
+        if (outcome == ReceiptStore.Outcome.STORED) {
+            getChannels(room).forwardReceipt(receipt.subject());
+            listener.accept(room, receipt.subject());
+        }
+        return outcome;
+    }
+
+    private boolean mayExchange(ReceiptChannel channel) {
+        return sharesRoom(channel.room, channel.connection.getPeer().getName());
+    }
+
+    private boolean sharesRoom(Room room, String serverName) {
+        return peers.isStorageAvailable()
+                && !room.isDeleted()
+                && room.getServers().isJoined(context.getServerName())
+                && room.getServers().isJoined(serverName)
+                && !room.isWithheldFrom(serverName);
+    }
+
+    private RoomChannels getChannels(Room room) {
+        sweepAlarm.wakeAfter(SWEEP_INTERVAL_MILLIS);
+        return rooms.computeIfAbsent(room.getId(), _ -> new RoomChannels(room));
+    }
+
+    private void sweepRooms() {
+        sender.removeClosedConnections();
+        for (int count = Math.min(ROOMS_PER_SWEEP, rooms.size()); count > 0; count--) {
+            RoomChannels channels = rooms.firstEntry().getValue();
+            rooms.putLast(channels.room.getId(), channels);
+            channels.updateChannels();
+            channels.scheduleDueOutput();
+            sweepAlarm.wakeAfter(SWEEP_INTERVAL_MILLIS);
+        }
+    }
+
+    private final class RoomChannels {
+        final Room room;
+        private final Map<Long, ReceiptChannel> channelsByConnectionId = new LinkedHashMap<>();
+        private long quietMillis = Scheduler.NEVER;
+        private long comparisonDeadlineMillis = Scheduler.NEVER;
+
+        RoomChannels(Room room) {
+            this.room = room;
+        }
+
+        ReceiptChannel getChannel(Connection connection) {
+            return channelsByConnectionId.computeIfAbsent(connection.getId(), _ -> {
+                scheduleComparison();
+                return new ReceiptChannel(room, connection, store);
+            });
+        }
+
+        void forwardReceipt(String subject) {
+            scheduleComparison();
+            for (ReceiptChannel channel : channelsByConnectionId.values()) {
+                if (channel.isEager) {
+                    channel.queueReceipt(subject);
+                    sender.scheduleOutput(channel);
+                }
+            }
+        }
+
+        /** Follows the room's links. One that has become eager compares digests at once. */
+        void updateChannels() {
+            channelsByConnectionId.values().removeIf(channel -> !channel.connection.isOpen());
+            RoomReplica replica = replicator.findReplica(room.getId());
+            Set<ReceiptChannel> eagerChannels = new HashSet<>();
+            for (RoomLink link : replica == null ? List.<RoomLink>of() : replica.getLinks()) {
+                Connection connection = link.getPeer().getConnection();
+                if (connection != null
+                        && link.getState().getMode() != LinkMode.NONE
+                        && connection.hasFeature(ReceiptMessage.FEATURE)) {
+                    ReceiptChannel channel = getChannel(connection);
+                    if (link.getState().isEager()) {
+                        eagerChannels.add(channel);
+                    }
+                }
+            }
+            for (ReceiptChannel channel : channelsByConnectionId.values()) {
+                boolean wasEager = channel.isEager;
+                channel.isEager = eagerChannels.contains(channel);
+                if (channel.isEager && !wasEager) {
+                    channel.queueDigest();
+                }
+            }
+        }
+
+        void scheduleDueOutput() {
+            if (scheduler.getNow() >= Math.min(quietMillis, comparisonDeadlineMillis)) {
+                quietMillis = Scheduler.NEVER;
+                comparisonDeadlineMillis = Scheduler.NEVER;
+                channelsByConnectionId.values().forEach(ReceiptChannel::queueDigest);
+            }
+            channelsByConnectionId.values().forEach(sender::scheduleOutput);
+        }
+
+        private void scheduleComparison() {
+            quietMillis = scheduler.getNow() + QUIET_MILLIS;
+            comparisonDeadlineMillis =
+                    Math.min(comparisonDeadlineMillis, scheduler.getNow() + MAX_COMPARISON_DELAY_MILLIS);
+        }
+    }
+}

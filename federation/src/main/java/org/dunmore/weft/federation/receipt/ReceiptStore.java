@@ -1,0 +1,125 @@
+package org.dunmore.weft.federation.receipt;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.ReadReceipt;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the highest version of each subject's receipt, for as long as the subject is joined and its key is current. */
+final class ReceiptStore {
+    enum Outcome {
+        STORED,
+        OUTDATED,
+        /** The subject is not joined, or the key is not the current one. This server or the sender may lag. */
+        UNKNOWN_SUBJECT,
+        FORGED
+    }
+
+    private final NodeContext context;
+    private final Directory directory;
+
+    ReceiptStore(NodeContext context, Directory directory) {
+        this.context = context;
+        this.directory = directory;
+    }
+
+    boolean hasReceipts(Room room) {
+        return !context.store()
+                .listKeys(
+                        Table.SIGNED_RECEIPTS.createKey(room.getNumber()),
+                        Table.SIGNED_RECEIPTS.createKey(room.getNumber() + 1),
+                        1)
+                .isEmpty();
+    }
+
+    @Nullable
+    ReadReceipt findReceipt(Room room, String subject) {
+        byte[] value = context.store().get(createKey(room, subject));
+        return value == null ? null : ReadReceipt.read(new ByteReader(value));
+    }
+
+    /** Returns the valid receipts and deletes the others. It signs this server's again if its key was replaced. */
+    List<ReadReceipt> loadReceipts(Room room) {
+        List<ReadReceipt> receipts = new ArrayList<>();
+        context.store()
+                .scanPrefix(
+                        Table.SIGNED_RECEIPTS.createKey(room.getNumber()),
+                        (_, value) -> receipts.add(ReadReceipt.read(new ByteReader(value))));
+        receipts.replaceAll(receipt -> receipt.getServerName().equals(context.getServerName())
+                        && receipt.generation()
+                                != context.identity().certificate().generation()
+                ? signReceipt(room, receipt.subject(), receipt.ranges())
+                : receipt);
+        boolean namesReaders = ReceiptGate.namesReaders(room);
+        List<ReadReceipt> validReceipts = new ArrayList<>();
+        for (ReadReceipt receipt : receipts) {
+            if (hasKnownSubject(room, receipt, namesReaders)) {
+                validReceipts.add(receipt);
+            } else {
+                context.store().delete(createKey(room, receipt.subject()));
+            }
+        }
+        return validReceipts;
+    }
+
+    ReadReceipt signReceipt(Room room, String subject, List<ReadRange> ranges) {
+        ReadReceipt previous = findReceipt(room, subject);
+        long version = Math.max(context.scheduler().getWallMillis(), previous == null ? 0 : previous.version() + 1);
+        ReadReceipt receipt = ReadReceipt.signReceipt(context.identity(), room.getId(), subject, version, ranges);
+        writeReceipt(room, receipt);
+        return receipt;
+    }
+
+    Outcome importReceipt(Room room, ReadReceipt receipt) {
+        if (!hasKnownSubject(room, receipt, ReceiptGate.namesReaders(room))) {
+            return Outcome.UNKNOWN_SUBJECT;
+        }
+        ReadReceipt stored = findReceipt(room, receipt.subject());
+        if (stored != null && stored.generation() == receipt.generation() && stored.version() >= receipt.version()) {
+            return Outcome.OUTDATED;
+        }
+        if (!receipt.isSignedBy(
+                requireNonNull(directory.findCertificate(receipt.getServerName()))
+                        .key(),
+                room.getId())) {
+            return Outcome.FORGED;
+        }
+        writeReceipt(room, receipt);
+        return Outcome.STORED;
+    }
+
+    private boolean hasKnownSubject(Room room, ReadReceipt receipt, boolean namesReaders) {
+        boolean isJoined = namesReaders
+                ? room.getCurrentState().getMembership(receipt.subject()) == Membership.JOIN
+                : room.getServers().isJoined(receipt.subject());
+        ServerCertificate certificate = isJoined ? directory.findCertificate(receipt.getServerName()) : null;
+        return certificate != null
+                && certificate.generation() == receipt.generation()
+                && directory.isCurrent(certificate);
+    }
+
+    private void writeReceipt(Room room, ReadReceipt receipt) {
+        ByteWriter value = new ByteWriter();
+        receipt.write(value);
+        context.store().put(createKey(room, receipt.subject()), value.toByteArray());
+    }
+
+    private static byte[] createKey(Room room, String subject) {
+        return Table.SIGNED_RECEIPTS
+                .startKey()
+                .writeInt(room.getNumber())
+                .writeString(subject)
+                .toByteArray();
+    }
+}

@@ -1,0 +1,58 @@
+package org.dunmore.weft.server.client.userdata;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Tells who has read the messages of one room, by the public receipts at the time of its creation. */
+public final class MessageReaders {
+    /** {@code count} includes the users whom the other servers of a large room do not name. Neither has the sender. */
+    public record Readers(List<String> userIds, long count) {}
+
+    private final Room room;
+    private final Map<String, List<ReadPrefix>> prefixesByUser = new TreeMap<>();
+    private final Map<String, List<ReadPrefix>> prefixesByServer;
+
+    MessageReaders(Room room, Receipts receipts, Map<String, List<ReadPrefix>> prefixesByServer) {
+        this.room = room;
+        this.prefixesByServer = prefixesByServer;
+        receipts.listJoinedReaders(room)
+                .forEach(userId -> prefixesByUser.put(
+                        userId, receipts.streamPublicPrefixes(room, userId).toList()));
+    }
+
+    public Readers findReaders(StoredEvent event) {
+        ObjectNode content = Json.parseObject(event.getBody().content());
+        boolean isInThread = content != null
+                && content.path("m.relates_to").path("rel_type").stringValue("").equals("m.thread");
+        Predicate<ReadPrefix> coversEvent = prefix -> prefix.coversEvent(event.getPosition(), isInThread);
+        String sender = event.getSender();
+        List<String> userIds = prefixesByUser.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(sender)
+                        && entry.getValue().stream().anyMatch(coversEvent))
+                .map(Map.Entry::getKey)
+                .toList();
+        Map<String, Long> countsByServer = new HashMap<>();
+        userIds.forEach(userId -> countsByServer.merge(Identifiers.getServerName(userId), 1L, Long::sum));
+        prefixesByServer.forEach((serverName, prefixes) -> {
+            long claimedCount = prefixes.stream()
+                    .filter(coversEvent)
+                    .mapToLong(ReadPrefix::readerCount)
+                    .sum();
+            // A count does not tell whether it includes the sender, so it is taken to.
+            long count = Math.min(claimedCount, room.getServers().countJoinedUsers(serverName))
+                    - (Identifiers.isUserOfServer(sender, serverName) ? 1 : 0);
+            countsByServer.merge(serverName, Math.max(0, count), Math::max);
+        });
+        return new Readers(
+                userIds,
+                countsByServer.values().stream().mapToLong(Long::longValue).sum());
+    }
+}

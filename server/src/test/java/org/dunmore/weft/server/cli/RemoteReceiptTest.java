@@ -1,0 +1,126 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.federation.receipt.ReceiptGate;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** What carol of north sees of the receipts of south's users. */
+class RemoteReceiptTest extends FederationFixture {
+    private JsonClient carol;
+    private JsonClient carolStatus;
+    private JsonClient bob;
+
+    @BeforeEach
+    void joinUsers() throws Exception {
+        String token = federation
+                .createClient("north", "")
+                .post("/register", Map.of("username", "carol", "auth", Map.of("type", "m.login.dummy")))
+                .path("access_token")
+                .asString();
+        carol = federation.createClient("north", token);
+        carolStatus = JsonClient.forAddress(
+                ServerConfig.load(federation.getConfigFile("north")).client().listen(), "/_weft/client/v1", token);
+        TrainingRun.joinRoom(carol, roomId, "north");
+        bob = addSouth();
+    }
+
+    @Test
+    void syncShowsAPublicReceiptButNoPrivateOneAndNoUnreadThread() throws Exception {
+        String rootId = sendMessage(carol, Map.of("body", "root"));
+        String replyId = sendMessage(
+                carol, Map.of("body", "reply", "m.relates_to", Map.of("rel_type", "m.thread", "event_id", rootId)));
+        String publicId = sendMessage(carol, Map.of("body", "public"));
+        String privateId = sendMessage(carol, Map.of("body", "private"));
+        awaitEqualRooms();
+        bob.post("/rooms/" + roomId + "/receipt/m.read.private/" + privateId, Map.of());
+        bob.post("/rooms/" + roomId + "/receipt/m.read/" + publicId, Map.of("thread_id", "main"));
+
+        waitUntil(() -> countReaders(publicId) == 1);
+        assertThat(Stream.of(rootId, replyId, privateId).map(this::countReaders))
+                .containsExactly(1, 0, 0);
+        JsonNode content = carol.get("/sync").at("/rooms/join/" + roomId + "/ephemeral/events/0/content");
+        assertThat(content.propertyNames()).containsExactly(publicId);
+        assertThat(content.path(publicId).at("/m.read/@bob:south/thread_id").asString())
+                .isEqualTo("main");
+    }
+
+    @Test
+    void receiptCoversAConcurrentMessageOnlyIfItHadArrived() throws Exception {
+        String commonId = sendMessage(carol, Map.of("body", "common"));
+        awaitEqualRooms();
+        federation.stopServer("south");
+        String northId = sendMessage(carol, Map.of("body", "north"));
+        federation.stopServer("north");
+        federation.startServer("south");
+        sendReceipt(bob, sendMessage(bob, Map.of("body", "south")));
+        federation.stopServer("south");
+        federation.startServer("north");
+        federation.startServer("south");
+
+        waitUntil(() -> countReaders(commonId) == 1);
+        assertThat(countReaders(northId)).isZero();
+        awaitEqualRooms();
+        sendReceipt(bob, northId);
+        waitUntil(() -> countReaders(northId) == 1);
+        String southId = carol.get("/rooms/" + roomId + "/messages?dir=b&limit=1")
+                .at("/chunk/0/event_id")
+                .asString();
+        assertThat(carol.get("/sync")
+                        .at("/rooms/join/" + roomId + "/ephemeral/events/0/content")
+                        .propertyNames())
+                .containsExactly(southId)
+                .doesNotContain(northId);
+    }
+
+    @Test
+    void largeRoomHasCountsWithoutNames() throws Exception {
+        List<JsonClient> readers = IntStream.range(0, ReceiptGate.MAX_NAMED_READERS)
+                .mapToObj(index -> federation.registerUser("south", "reader" + index))
+                .toList();
+        readers.forEach(reader -> TrainingRun.joinRoom(reader, roomId, "north"));
+        List<String> eventIds = IntStream.range(0, 8)
+                .mapToObj(index -> sendMessage(carol, Map.of("body", "order" + index)))
+                .toList();
+        awaitEqualRooms();
+        for (int index = 0; index < 7; index++) {
+            sendReceipt(readers.get(index), eventIds.get(index));
+        }
+
+        waitUntil(() -> countReaders(eventIds.getFirst()) == 7);
+        assertThat(eventIds.stream().map(this::countReaders)).containsExactly(7, 5, 5, 3, 3, 1, 1, 0);
+        assertThat(getReaders(eventIds.getFirst()).path("user_ids")).isEmpty();
+    }
+
+    private String sendMessage(JsonClient sender, Map<String, Object> properties) {
+        Map<String, Object> content = new HashMap<>(properties);
+        content.put("msgtype", "m.text");
+        return sender.sendRequest("PUT", "/rooms/" + roomId + "/send/m.room.message/" + content.get("body"), content)
+                .path("event_id")
+                .asString();
+    }
+
+    private void sendReceipt(JsonClient reader, String eventId) {
+        reader.post("/rooms/" + roomId + "/receipt/m.read/" + eventId, Map.of());
+    }
+
+    private int countReaders(String eventId) {
+        return getReaders(eventId).path("count").asInt(0);
+    }
+
+    private JsonNode getReaders(String eventId) {
+        String index = carol.get("/rooms/" + roomId + "/event/" + eventId)
+                .at("/unsigned/org.dunmore.weft.arrival_index")
+                .asString();
+        return carolStatus.get("/rooms/" + roomId + "/readers?indexes=" + index).path(index);
+    }
+}
