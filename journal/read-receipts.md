@@ -25,6 +25,8 @@ A receipt names the heads of the reader's log prefix, because the last arrival a
 treat it like a local receipt. For a message written on the receiving server that loses nothing, since such a message depends on everything before it. A conversion can read one whole side of a split,
 so a pause of 20 times its duration follows it.
 
+The first version deleted a receipt as soon as its subject was not joined. A merge can restore a join, and the peer, whose digest was unchanged, would never send it again (found by reasoning, not by a run). Such receipts are now only hidden, and a change of the state schedules a comparison.
+
 ## Budget
 
 The first budget divided 100 bytes/s by the *smaller* number of far peers of the two ends, on the guess that the end with fewer peers is the camp. In `ReadReceiptTest`, a server behind 16 kbit/s with three peers,
@@ -32,6 +34,8 @@ each of which had only that one, sent 279 bytes/s. It now divides by the greater
 The same test then sends 45 bytes/s from its three busy rooms, against their budget of 50.
 
 That version also had one queue with a priority for small rooms. A batch of 1 kB leaves a shared budget in debt for half a minute, whatever the priority, so small rooms have a budget of their own.
+
+A random run (seed 290, room version 12) left a receipt undelivered for 60 s. The first guess, that deletion, was wrong: the trace showed an inventory whose answer had not left after 25 s. Small rooms now also use the idle budget of the large ones.
 
 ## Open
 

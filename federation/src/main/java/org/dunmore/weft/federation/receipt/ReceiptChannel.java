@@ -13,11 +13,11 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.dunmore.weft.federation.wire.ReceiptMessage;
 import org.dunmore.weft.federation.wire.ReceiptMessage.Batch;
 import org.dunmore.weft.federation.wire.ReceiptMessage.Digest;
 import org.dunmore.weft.federation.wire.ReceiptMessage.Inventory;
-import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.jspecify.annotations.Nullable;
 
 /** What one room has to send on one connection. It queues subjects, so a waiting receipt is replaced by its successor. */

@@ -21,12 +21,12 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.ReadReceipt;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.dunmore.weft.federation.wire.ReceiptMessage;
 import org.dunmore.weft.federation.wire.ReceiptMessage.Batch;
 import org.dunmore.weft.federation.wire.ReceiptMessage.Digest;
 import org.dunmore.weft.federation.wire.ReceiptMessage.Inventory;
-import org.dunmore.weft.federation.wire.ReadReceipt;
-import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,6 +188,7 @@ public final class ReceiptExchange implements ReceiptGate {
     private final class RoomChannels {
         final Room room;
         private final Map<Long, ReceiptChannel> channelsByConnectionId = new LinkedHashMap<>();
+        private int sweptFrontier;
         private long quietMillis = Scheduler.NEVER;
         private long comparisonDeadlineMillis = Scheduler.NEVER;
 
@@ -238,6 +239,11 @@ public final class ReceiptExchange implements ReceiptGate {
         }
 
         void scheduleDueOutput() {
+            // The room's state determines which receipts are valid.
+            if (sweptFrontier != room.getCurrentFrontier()) {
+                sweptFrontier = room.getCurrentFrontier();
+                scheduleComparison();
+            }
             if (scheduler.getNow() >= Math.min(quietMillis, comparisonDeadlineMillis)) {
                 quietMillis = Scheduler.NEVER;
                 comparisonDeadlineMillis = Scheduler.NEVER;

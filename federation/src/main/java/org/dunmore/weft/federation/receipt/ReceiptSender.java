@@ -134,9 +134,18 @@ final class ReceiptSender {
             }
         }
 
+        /** Small rooms also use the budget of the large ones while those have no output. */
+        private TokenBucket selectBudget() {
+            long now = context.scheduler().getNow();
+            ChannelQueue lender = destination.largeRooms;
+            return lender.channels.isEmpty() && lender.budget.getAvailableMillis(now) < budget.getAvailableMillis(now)
+                    ? lender.budget
+                    : budget;
+        }
+
         /** The delay of a millisecond lets other work run between two messages. */
         private void scheduleNextMessage() {
-            alarm.wakeAt(budget.getAvailableMillis(context.scheduler().getNow()) + 1);
+            alarm.wakeAt(selectBudget().getAvailableMillis(context.scheduler().getNow()) + 1);
         }
 
         private void sendNextMessage() {
@@ -146,7 +155,8 @@ final class ReceiptSender {
             ReceiptChannel channel = channels.getFirst();
             ReceiptMessage body = isPermitted.test(channel) ? channel.takeMessage(context.scheduler()) : null;
             if (body != null) {
-                budget.spendTokens(context.scheduler().getNow(), destination.sendMessage(channel.room.getId(), body));
+                selectBudget()
+                        .spendTokens(context.scheduler().getNow(), destination.sendMessage(channel.room.getId(), body));
             }
             channels.remove(channel);
             scheduleOutput(channel);

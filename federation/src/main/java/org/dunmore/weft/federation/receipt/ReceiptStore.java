@@ -16,7 +16,7 @@ import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the highest version of each subject's receipt, for as long as the subject is joined and its key is current. */
+/** Keeps the highest version of each subject's receipt. */
 final class ReceiptStore {
     enum Outcome {
         STORED,
@@ -25,6 +25,9 @@ final class ReceiptStore {
         UNKNOWN_SUBJECT,
         FORGED
     }
+
+    /** Up to this many rows in a room, the receipts of former members stay, because a merge can restore a join. */
+    private static final int MAX_RETAINED_COUNT = 2048;
 
     private final NodeContext context;
     private final Directory directory;
@@ -49,7 +52,7 @@ final class ReceiptStore {
         return value == null ? null : ReadReceipt.read(new ByteReader(value));
     }
 
-    /** Returns the valid receipts and deletes the others. It signs this server's again if its key was replaced. */
+    /** Returns the receipts whose subject is joined and whose key is current. It signs this server's again if its key was replaced. */
     List<ReadReceipt> loadReceipts(Room room) {
         List<ReadReceipt> receipts = new ArrayList<>();
         context.store()
@@ -66,7 +69,7 @@ final class ReceiptStore {
         for (ReadReceipt receipt : receipts) {
             if (hasKnownSubject(room, receipt, namesReaders)) {
                 validReceipts.add(receipt);
-            } else {
+            } else if (receipts.size() > MAX_RETAINED_COUNT) {
                 context.store().delete(createKey(room, receipt.subject()));
             }
         }

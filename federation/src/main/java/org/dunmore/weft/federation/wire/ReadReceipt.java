@@ -36,8 +36,7 @@ public record ReadReceipt(String subject, int generation, long version, List<Rea
     public static ReadReceipt signReceipt(
             ServerIdentity identity, RoomId roomId, String subject, long version, List<ReadRange> ranges) {
         int generation = identity.certificate().generation();
-        byte[] signedBytes =
-                new ReadReceipt(subject, generation, version, ranges, new byte[0]).getSignedBytes(roomId);
+        byte[] signedBytes = new ReadReceipt(subject, generation, version, ranges, new byte[0]).getSignedBytes(roomId);
         return new ReadReceipt(
                 subject, generation, version, ranges, identity.signingKey().sign(signedBytes));
     }

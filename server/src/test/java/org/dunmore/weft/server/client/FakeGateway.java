@@ -104,7 +104,6 @@ final class FakeGateway implements RoomGateway {
     @Override
     public FakeMailbox getMailbox() {
         return mailbox;
-
     }
 
     @Override
