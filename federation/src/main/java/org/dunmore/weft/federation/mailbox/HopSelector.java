@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.mailbox;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -14,7 +15,7 @@ import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
  * connection crosses a link between sites at once. Any other does once the queue is stalled although that link has space.
  */
 final class HopSelector {
-    /** A queue without a receipt for this long is stalled. */
+    /** A queue without a receipt for this long is stalled. One for an unreachable destination is stalled at once. */
     private static final long STALL_MILLIS = 3000;
 
     /** After a heal or a congestion, the origin has one to three times this long to reach the destination. */
@@ -93,7 +94,10 @@ final class HopSelector {
         }
         return now
                 - Math.max(
-                        lastProgressMillis + STALL_MILLIS,
+                        lastProgressMillis
+                                + (peers.getAvailability(queueId.destination()) == Availability.UNREACHABLE
+                                        ? 0
+                                        : STALL_MILLIS),
                         Math.max(peer.getRecoveredMillis(), lastCongestionMillis) + graceMillis);
     }
 }
