@@ -72,6 +72,8 @@ One run each, on a host whose cores were all busy, not alternated. The last colu
 | Seed 10 | 27 | 43 | 33 | |
 | Seed 11 | 87 | 142 | 112 | |
 
+On the untuned seeds 21 to 28, heals of 56, 34, 28, 225, 28, over 300, 30 and 32 s became 63, 56, 32, 100, 24, 250, 29 and 22 s with all changes. Three of the eight miss P4, where two did before, and six miss the flow target, where five did.
+
 Overloaded networks gain, and several others lose. One cause is known: a gap that waits for its turn looks stalled to the other servers of the receiving site, which fetch a second copy.
 Seeds 6 and 11 also carry second copies through relays. The extra round trip of a receiver's grants and the small initial window were not measured separately.
 
