@@ -1,12 +1,9 @@
 package org.dunmore.weft.lab.scenario;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.dunmore.weft.lab.scenario.GeneratedScenario.Feature;
 import org.dunmore.weft.lab.simulator.ParallelSeeds;
@@ -20,11 +17,8 @@ import tools.jackson.databind.node.ObjectNode;
 class GeneratedNetworkTest {
     private static final int MAX_SERVER_COUNT = 24;
 
-    private static final int SEED_COUNT = 16;
-    private static final String LATE_HEAL_MESSAGE = " converged in ";
-
-    /** Two tests share the runs, of which each takes up to a minute. */
-    private static final Map<Run, Optional<String>> FAILURES = new ConcurrentHashMap<>();
+    /** A run takes up to a minute. */
+    private static final int SEED_COUNT = Integer.getInteger("weft.thin.seeds", 16);
 
     /** Runs the first small network with each feature, and stops at the first miss. */
     @Test
@@ -38,24 +32,13 @@ class GeneratedNetworkTest {
         }
     }
 
-    /** A single run flips with any change of timing, so this bounds the share of late heals. No other failure is permitted. */
     @ParameterizedTest
     @EnumSource(ThinNetwork.class)
-    void mostHealsOnThinLinksEndInTime(ThinNetwork network) {
-        assertThat(network.listFailures(SEED_COUNT))
-                .allMatch(failure -> failure.contains(LATE_HEAL_MESSAGE))
-                .hasSizeLessThanOrEqualTo(3);
-    }
-
-    /** Runs further seeds only until one is late. */
-    @Test
-    @ExpectedToFail("with request floods, about one heal in 15 takes over 60 s")
-    void everyHealOnAThinLinkEndsInTime() {
-        for (int seedCount = SEED_COUNT; seedCount <= 4 * SEED_COUNT; seedCount += SEED_COUNT) {
-            for (ThinNetwork network : ThinNetwork.values()) {
-                assertThat(network.listFailures(seedCount)).isEmpty();
-            }
-        }
+    void everyHealOnAThinLinkEndsInTime(ThinNetwork network) {
+        ParallelSeeds.assertSeedsPass(
+                network.firstSeed,
+                SEED_COUNT,
+                seed -> assertThat(network.runHeal(seed)).isEmpty());
     }
 
     enum ThinNetwork {
@@ -70,19 +53,6 @@ class GeneratedNetworkTest {
         ThinNetwork(long generatorSeed, long firstSeed) {
             this.generatorSeed = generatorSeed;
             this.firstSeed = firstSeed;
-        }
-
-        /** Runs every one of the first {@code seedCount} seeds, whatever the results of the others and the number of cores. */
-        List<String> listFailures(int seedCount) {
-            ParallelSeeds.assertSeedsPass(firstSeed, seedCount, seed -> {
-                if (!FAILURES.containsKey(new Run(this, seed))) {
-                    FAILURES.put(new Run(this, seed), runHeal(seed));
-                }
-            });
-            return LongStream.range(firstSeed, firstSeed + seedCount)
-                    .mapToObj(seed -> requireNonNull(FAILURES.get(new Run(this, seed))))
-                    .flatMap(Optional::stream)
-                    .toList();
         }
 
         /** The timeout is far beyond P4's bound of 60 s, so that it tells a stalled heal from a late one. */
@@ -105,8 +75,6 @@ class GeneratedNetworkTest {
                     .map(failure -> "scenario seed " + seed + ": " + failure.asString());
         }
     }
-
-    private record Run(ThinNetwork network, long seed) {}
 
     /** Attacks are slow to simulate, so only the network for {@code HOSTILE} has them, and no fork flood. */
     private static ScenarioGenerator findSmallNetwork(Feature feature) {
