@@ -92,3 +92,15 @@ Seeds 6 and 11 also carry second copies through relays. The extra round trip of 
 
 Two servers healed 17.5 MB in 34.4 s through a proxy of 10 Mbit/s and 600 ms. The handshake measures only the path to the proxy, so a stream had the 384 KiB of credit that suit a LAN. With 3 MB it took 15.6 s.
 Sizing the credit by steady pings changed nothing, because a busy connection is not pinged. A stream whose import has no input now pings, and the fastest pong sizes the credit: 17.5 s.
+
+## A start beside a full reverse direction
+
+`FailoverTest` showed a transfer that needed 3.6 s for its first 400 kB on 10 Mbit/s. Its receipts waited behind the other direction's gap, and the estimate from its bursts took that wait for a thin link.
+The figures are simulated heal times of that test's seeds 1 to 3, in seconds.
+
+| Variant | That case | Mean with a paused end | Mean undisturbed |
+|---|---|---|---|
+| Before | 14.6 | 14.1 | 10.1 |
+| Never count the delay of the other direction | 14.4 | 14.1 | 10.1 |
+| Grow fourfold while the round trip is doubled | 15.2 | 14.2 | 10.1 |
+| **Count only the own direction's queue once the other is evidently full** | 12.6 | 13.7 | 10.3 |

@@ -39,3 +39,7 @@ Two real servers, 120,000 new messages a side, 2 Mbit/s, 100 ms and 0.5% loss. T
 | The model | 16.1, 14.2, 14.7 | 6.3, 6.5, 6.6 | 241 to 244 |
 
 The first run saved bytes but no time. A source encodes a pack only after it has written the one before, so the link probably idles when the encoder lacks CPU.
+
+## A test that assumed bzip2
+
+`SimulatedRunTest` compared the floor with the packs' bytes through a fixed ratio, which denser packs left. It now compares the floor with one copy, within 3%.

@@ -87,7 +87,7 @@ final class ConnectionFlow implements LinkScheduler.Flow {
                 new DelayWindow.Sample(
                         grant.inFlightBytes,
                         grant.used ? grant.burstBytes : 0,
-                        delays.roundTripMillis() - delays.minRoundTripMillis(),
+                        delays.estimateBurstMillis(inbound),
                         roundTripMillis,
                         delays.minRoundTripMillis(),
                         queueMillis));

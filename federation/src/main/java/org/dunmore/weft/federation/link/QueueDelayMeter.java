@@ -26,6 +26,12 @@ final class QueueDelayMeter {
                     minRoundTripMillis / 8 + (inbound ? 0 : Math.max(0, unattributedMillis - minRoundTripMillis));
             return (inbound ? inboundMillis : outboundMillis) + Math.min(unattributedMillis / 2, maxShareMillis);
         }
+
+        /** Estimates the delay that a burst has caused. That is all of it, unless the other direction is evidently full. */
+        long estimateBurstMillis(boolean inbound) {
+            boolean isReverseFull = (inbound ? outboundMillis : inboundMillis) > minRoundTripMillis / 2;
+            return isReverseFull ? estimateQueueMillis(inbound) : roundTripMillis - minRoundTripMillis;
+        }
     }
 
     // Bounds on the peer's clock at an arrival minus this clock at the departure, if there is no queue.

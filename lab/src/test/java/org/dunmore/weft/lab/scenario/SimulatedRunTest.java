@@ -20,9 +20,13 @@ class SimulatedRunTest {
         assertThat(await.get("seconds").asDouble()).isGreaterThan(transferSeconds);
         assertThat(await.get("copies").asDouble()).isBetween(0.6, 1.25);
         assertThat(await.get("large_transfers").asInt()).isEqualTo(2);
-        // The floor counts bodies under zstd, which are a quarter longer than in dense packs.
-        double zstdSeconds = 1.25 * transferSeconds;
-        assertThat(await.get("floor_seconds").asDouble()).isBetween(0.8 * zstdSeconds, 1.5 * zstdSeconds);
+        // The floor is the time of one side's half of a copy under zstd, whatever coding the packs have.
+        double copySeconds = await.get("bytes").asDouble() / await.get("copies").asDouble() / 2 * 8 / 500_000;
+        assertThat(await.get("floor_seconds").asDouble())
+                .isGreaterThan(transferSeconds)
+                .isBetween(0.97 * copySeconds, 1.03 * copySeconds);
+        assertThat(await.at("/frame_bytes/PackChunk").asDouble())
+                .isGreaterThan(0.75 * await.get("bytes").asDouble());
         assertThat(await.at("/links/0/bytes/0").asLong()
                         + await.at("/links/0/bytes/1").asLong())
                 .isEqualTo(await.get("bytes").asLong());
