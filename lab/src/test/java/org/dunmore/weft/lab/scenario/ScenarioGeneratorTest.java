@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.dunmore.weft.lab.load.Topology;
+import org.dunmore.weft.lab.scenario.GeneratedScenario.Feature;
 import org.junit.jupiter.api.Test;
 
 class ScenarioGeneratorTest {
     @Test
     void seedsGiveValidRepeatableScenariosWithEveryFeature() {
-        Set<GeneratedScenario.Feature> features = EnumSet.noneOf(GeneratedScenario.Feature.class);
+        Set<Feature> features = EnumSet.noneOf(Feature.class);
+        Set<Feature> campFeatures = EnumSet.noneOf(Feature.class);
         for (long seed = 1; seed <= 100; seed++) {
             ScenarioGenerator generator = new ScenarioGenerator(seed);
             Scenario scenario = generator.getScenario();
@@ -22,18 +24,20 @@ class ScenarioGeneratorTest {
             assertThat(scenario.cluster().serverCount).isBetween(20, 150);
             assertThat(scenario.cluster().sites).hasSizeBetween(2, 8);
             CampScenarioGenerator camps = new CampScenarioGenerator(seed);
-            features.addAll(camps.getFeatures());
+            campFeatures.addAll(camps.getFeatures());
             assertThat(camps.getScenario().source())
                     .isEqualTo(new CampScenarioGenerator(seed).getScenario().source());
         }
-        assertThat(features).containsExactly(GeneratedScenario.Feature.values());
+        assertThat(features).isEqualTo(EnumSet.complementOf(EnumSet.of(Feature.RANDOM_TEXT, Feature.COLLAPSE)));
+        assertThat(campFeatures)
+                .containsExactly(Feature.NO_LABELS, Feature.NAT, Feature.LOAD, Feature.RANDOM_TEXT, Feature.COLLAPSE);
     }
 
     @Test
     void onePairHealLinksExactlyOnePair() {
         LongStream.rangeClosed(1, 100)
                 .mapToObj(ScenarioGenerator::new)
-                .filter(generator -> generator.getFeatures().contains(GeneratedScenario.Feature.ONE_PAIR))
+                .filter(generator -> generator.getFeatures().contains(Feature.ONE_PAIR))
                 .forEach(generator -> assertThat(countPairsAcrossFirstCut(generator.getScenario()))
                         .isOne());
     }

@@ -20,8 +20,8 @@ class SimulatedRunTest {
         assertThat(await.get("seconds").asDouble()).isGreaterThan(transferSeconds);
         assertThat(await.get("copies").asDouble()).isBetween(0.6, 1.25);
         assertThat(await.get("large_transfers").asInt()).isEqualTo(2);
-        // The floor is the time of one side's half of a copy under zstd, whatever coding the packs have.
-        double copySeconds = await.get("bytes").asDouble() / await.get("copies").asDouble() / 2 * 8 / 500_000;
+        // A copy has 8,000 bodies of 84 bytes at 0.4 of their size, and 18 bytes each, whatever coding the packs have.
+        double copySeconds = 8000 * (84 * 0.4 + 18) * 8 / 500_000;
         assertThat(await.get("floor_seconds").asDouble())
                 .isGreaterThan(transferSeconds)
                 .isBetween(0.97 * copySeconds, 1.03 * copySeconds);
