@@ -104,3 +104,7 @@ The figures are simulated heal times of that test's seeds 1 to 3, in seconds.
 | Never count the delay of the other direction | 14.4 | 14.1 | 10.1 |
 | Grow fourfold while the round trip is doubled | 15.2 | 14.2 | 10.1 |
 | **Count only the own direction's queue once the other is evidently full** | 12.6 | 13.7 | 10.3 |
+
+## Another seed of camps
+
+With seed 8817, `c93ed7f8` healed `camps` on real servers in 170 s, against a flow floor of 79 s and P4's bound of 120. Its `alert` rooms took 16 s. That is one run beside other work, without a run of an earlier build.

@@ -14,6 +14,9 @@ These were found by reading the fixes. None has been reproduced, and none has a 
 | A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | 1b6777a5 compared clocks. No other record exists |
 | A departed top-level server that may hold a revocation blocks an erasure | It would have to send the revocation, which the origin may not read |
 
+One record check of `c93ed7f8` reported two downloads with status 200 whose file was redacted or whose bytes differed. Its output does not say which. The faults included wipes, restores and damage to both copies.
+Two further runs of that seed had no violation.
+
 ## Damage without a mirror
 
 | Steps | Result |
