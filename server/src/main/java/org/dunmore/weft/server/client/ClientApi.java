@@ -32,7 +32,7 @@ import org.dunmore.weft.server.client.search.UserSearch;
 import org.dunmore.weft.server.client.status.BanQueries;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.client.status.StatusEndpoints;
-import org.dunmore.weft.server.client.timeline.TimelineApi;
+import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.Receipts;

@@ -9,7 +9,7 @@ import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.LoginEndpoints;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
-import org.dunmore.weft.server.client.timeline.SyncExtension;
+import org.dunmore.weft.server.client.sync.SyncExtension;
 
 /** The part of the client API that end-to-end encryption needs (docs/encryption.md). */
 public final class KeysApi {

@@ -8,7 +8,7 @@ import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
-import org.dunmore.weft.server.client.timeline.TimelineApi;
+import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;

@@ -1,0 +1,44 @@
+package org.dunmore.weft.server.client.render;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.http.Request;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The data of local users that the reading endpoints need from the rest of the client API. */
+public interface UserDataSource {
+    /** Returns the device that sent {@code request}, or throws {@link MatrixException}. */
+    Viewer authenticateRequest(Request request);
+
+    /** Throws {@link MatrixException} if the access token of {@code viewer} has been revoked. */
+    void requireValidToken(Viewer viewer);
+
+    /** Returns the transaction ID if this device sent the event at {@code position}, whose sender is the viewer. */
+    @Nullable
+    String findTransactionId(Viewer viewer, Room room, int position);
+
+    @Nullable
+    JsonNode findFilter(String userId, String filterId);
+
+    /** Returns the counter that stamps account data and receipts. It is 0 before the first change. */
+    long getStreamPosition();
+
+    /** Returns the rendered account data events stamped after {@code sincePosition}; global ones if room is null. */
+    List<byte[]> getAccountData(String userId, @Nullable Room room, long sincePosition);
+
+    /** Returns an {@code m.receipt} event with the receipts stamped after {@code sincePosition}, if there are any. */
+    byte @Nullable [] getReceiptEvent(String userId, Room room, long sincePosition);
+
+    /** Returns what the user's receipts that were stamped after {@code sincePosition} cover. */
+    List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition);
+
+    /** Returns what receipts that {@link #getReadMarkers} no longer lists cover of the threads with {@code threadRoots}. */
+    List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots);
+
+    boolean isForgotten(String userId, Room room);
+
+    /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
+    boolean isInviteDeclined(String userId, Room room);
+}

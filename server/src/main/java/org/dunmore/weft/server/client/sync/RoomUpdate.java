@@ -1,0 +1,486 @@
+package org.dunmore.weft.server.client.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Memberships;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.Retractions;
+import org.dunmore.weft.server.client.history.HistoryScan;
+import org.dunmore.weft.server.client.history.HistoryToken;
+import org.dunmore.weft.server.client.render.EventRenderer;
+import org.dunmore.weft.server.client.render.JsonOutput;
+import org.dunmore.weft.server.client.render.RenderCache;
+import org.dunmore.weft.server.client.render.RenderedEvent;
+import org.dunmore.weft.server.client.render.RoomReader;
+import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.client.render.UserDataSource;
+import org.dunmore.weft.server.client.unread.UnreadCount;
+import org.jspecify.annotations.Nullable;
+
+/** The section of one joined or left room in a sync response, and the cursor that follows it. */
+public final class RoomUpdate {
+    /** Bounds a page of events that the client is not shown. */
+    public static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
+
+    /** A page with less space left does not try to take a whole chunk. */
+    static final int TYPICAL_CHUNK_BYTES = 96 << 10;
+
+    private static final int RETRACTION_BYTES = 320;
+
+    private final RoomReader reader;
+    private final SyncOptions options;
+    private final Room room;
+    private final SyncRoom syncRoom;
+
+    /** The client may hold the events and state below this position whatever its cursor says. Usually 0. */
+    private final int heldEndPosition;
+
+    private final StateUpdate state;
+    private final List<RenderedEvent> timeline = new ArrayList<>();
+
+    /** The rest of a page's timeline, in log order. */
+    private final List<WholeChunk> chunks = new ArrayList<>();
+
+    /** Events that follow the timeline's range of the log: synthetic redactions, and the user's removal. */
+    private final List<RenderedEvent> trailingEvents = new ArrayList<>();
+
+    /** The state events in the page's range. */
+    private final List<StateRow> stateRows = new ArrayList<>();
+
+    private List<byte[]> accountData = List.of();
+    private List<byte[]> ephemeralEvents = List.of();
+    private RoomSummaries.@Nullable Summary summary;
+    private HistoryToken previousBatch = HistoryToken.UNBOUNDED;
+    private RoomCursor cursor = RoomCursor.START;
+    private @Nullable UnreadCount unread;
+    private boolean isWindow;
+    private boolean limited;
+
+    /** Whether the cursor passes an event outside a former member's readable range. */
+    private boolean omitsUnreadableEvent;
+
+    /** Whether the unread count may have changed through a message, redaction or receipt that the filter omits. */
+    private boolean unreadChanged;
+
+    private int byteCount;
+
+    /** The size of the events that were read for the page but are not in it. */
+    private int omittedByteCount;
+
+    RoomUpdate(RoomReader reader, SyncOptions options, int heldEndPosition) {
+        this.reader = reader;
+        this.options = options;
+        this.heldEndPosition = heldEndPosition;
+        room = reader.getRoom();
+        syncRoom = reader.services().registry().getRoom(room.getNumber());
+        state = new StateUpdate(reader, options, heldEndPosition > 0);
+    }
+
+    /** Reads the window below {@code endPosition} of a room that is new to the client. The order must be indexed, and no lift pending. */
+    void readWindow(int endPosition) {
+        int retractionCount =
+                reader.services().registry().searchRetractions(syncRoom).getCount();
+        addWindow(new RoomCursor(0, retractionCount, RoomCursor.StateCursor.EMPTY), endPosition);
+    }
+
+    /**
+     * Reads a window in place of the backlog from {@code since} to {@code endPosition}, after synthetic redactions of the events that
+     * the client may hold. Returns false, having read nothing, if the backlog is not indexed by {@code deadlineNanos}.
+     */
+    boolean skipToWindow(RoomCursor since, int endPosition, int maxBytes, long deadlineNanos) {
+        SkippedRange range = SkippedRange.findRange(
+                reader, syncRoom.messages(), since.position(), endPosition, getHeldEndPosition(since), deadlineNanos);
+        if (range == null) {
+            return false;
+        }
+        cursor = new RoomCursor(
+                since.position(), readRetractions(since, maxBytes, false), since.state(), since.gapEndPosition());
+        previousBatch = HistoryToken.fromLogPosition(since.position());
+        Retractions retractions = reader.view().getRetractions();
+        // After the window, the remaining retractions would be sent for the skipped events too.
+        if (cursor.retractionIndex() == retractions.getCount() && !retractions.isSearchPending()) {
+            addWindow(cursor, range.endPosition());
+            IntSet windowPositions = IntOpenHashSet.toSet(timeline.stream().mapToInt(RenderedEvent::position));
+            range.redactions().stream()
+                    .filter(redaction ->
+                            !windowPositions.contains(redaction.causePosition()) && isShown(redaction.causePosition()))
+                    .forEach(this::addRetraction);
+            timeline.addAll(0, trailingEvents);
+            trailingEvents.clear();
+        }
+        return true;
+    }
+
+    /** Adds the last events of the history order below {@code endPosition}, back to the last one that the client holds. */
+    private void addWindow(RoomCursor since, int endPosition) {
+        HistoryToken end = HistoryToken.fromLogPosition(endPosition);
+        HistoryScan scan = new HistoryScan(
+                end, HistoryToken.UNBOUNDED, true, options.timeline().limit(), options.timeline());
+        scan.readAtOnce(reader);
+        // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
+        timeline.addAll(scan.getEvents().stream()
+                .takeWhile(event -> event.position() >= since.position() && !isHeldRemoval(event))
+                .toList()
+                .reversed());
+        timeline.subList(0, state.countMisleadingEvents(timeline, endPosition)).clear();
+        boolean isShortened = timeline.size() < scan.getEvents().size();
+        if (!isShortened) {
+            previousBatch = scan.getCursor();
+        } else if (timeline.isEmpty()) {
+            previousBatch = end;
+        } else {
+            previousBatch = new HistoryToken(
+                    room.getEvent(timeline.getFirst().position()).getId(), true, endPosition);
+        }
+        isWindow = true;
+        limited |= isShortened || !scan.isExhausted();
+        ReadAccess access = reader.access();
+        omitsUnreadableEvent =
+                !access.isJoined() && access.findFirstNonAncestor(access.getEndPosition() - 1) < endPosition;
+        state.addSkippedState(since, endPosition);
+        addLazyMembers(since.state(), endPosition);
+        state.rewindWindow(timeline);
+        cursor = new RoomCursor(endPosition, since.retractionIndex(), state.renderEvents(), updateGap(since));
+        byteCount += RenderedEvent.countBytes(timeline);
+    }
+
+    /**
+     * Reads the events that follow {@code since}, in log order.
+     *
+     * @param maxBytes the page ends at the next chunk boundary after this size, and at once after twice this size
+     * @param deadlineNanos the page ends at the next chunk boundary after this value of {@link System#nanoTime}
+     */
+    void readPage(RoomCursor since, int maxBytes, long deadlineNanos) {
+        int startPosition = since.position();
+        int retractionIndex = readRetractions(since, maxBytes, true);
+        Retractions retractions = reader.view().getRetractions();
+        // A cursor that passed a lifted event ahead of its retraction would get that event twice.
+        int endPosition = retractionIndex < retractions.getCount() || retractions.isLiftPending()
+                ? startPosition
+                : Math.min(reader.access().getEndPosition(), startPosition + MAX_PAGE_LENGTH);
+        int position = startPosition;
+        while (position < endPosition) {
+            if (position % RenderCache.CHUNK_LENGTH == 0 && addWholeChunk(position, 2 * maxBytes - byteCount)) {
+                position += RenderCache.CHUNK_LENGTH;
+            } else {
+                addEvent(position++, getHeldEndPosition(since));
+            }
+            boolean isBoundary = position % RenderCache.CHUNK_LENGTH == 0;
+            boolean isLate = isBoundary
+                    && position - startPosition >= RenderCache.CHUNK_LENGTH
+                    && System.nanoTime() - deadlineNanos > 0;
+
+            if (byteCount > 2 * maxBytes
+                    || omittedByteCount >= HistoryScan.MAX_PAGE_BYTES
+                    || isLate
+                    || (isBoundary && byteCount > maxBytes)) {
+                break;
+            }
+        }
+        previousBatch = HistoryToken.fromLogPosition(startPosition);
+        state.addMissingState(since.state(), startPosition);
+        IntSet shownPositions = StateUpdate.collectStatePositions(timeline);
+        chunks.forEach(chunk -> shownPositions.addAll(chunk.shownStatePositions()));
+        state.addPage(stateRows, position, shownPositions);
+        addLazyMembers(since.state(), startPosition);
+        cursor = new RoomCursor(position, retractionIndex, state.renderEvents(), updateGap(since));
+    }
+
+    /** Limits the timeline if events that an earlier response omitted may now be readable. Returns the next gap's end. */
+    private int updateGap(RoomCursor since) {
+        int endPosition = reader.access().getEndPosition();
+        boolean isGapUnreadable = since.gapEndPosition() == endPosition;
+        limited |= since.gapEndPosition() != RoomCursor.NONE && !isGapUnreadable;
+        return isGapUnreadable || omitsUnreadableEvent ? endPosition : RoomCursor.NONE;
+    }
+
+    /** Counts the unread messages below the cursor until {@code deadlineNanos}, and returns whether that is complete. */
+    boolean countUnreadSlice(SyncUser user, long deadlineNanos) {
+        RoomReader currentReader = unread == null ? reader : reader.services().openReader(reader.viewer(), room);
+        if (!currentReader.access().isJoined()) {
+            return true;
+        }
+        if (unread == null) {
+            unread = new UnreadCount(
+                    reader, syncRoom.messages(), cursor.position(), user.unreadCounts.get(room.getNumber()));
+        }
+        boolean complete = unread.countSlice(currentReader, syncRoom.messages(), deadlineNanos);
+        if (complete) {
+            user.unreadCounts.put(room.getNumber(), unread);
+        }
+        return complete;
+    }
+
+    /** Adds the account data and receipts that were stamped after {@code streamPosition}. */
+    void readUserData(long streamPosition) {
+        UserDataSource userData = reader.services().userData();
+        if (streamPosition == userData.getStreamPosition()) {
+            return;
+        }
+        String userId = reader.viewer().userId();
+        unreadChanged |= !userData.getReadMarkers(userId, room, streamPosition).isEmpty();
+        if (options.roomAccountData().acceptsRoom(room.getId())) {
+            accountData = options.roomAccountData().selectByType(userData.getAccountData(userId, room, streamPosition));
+        }
+        byte[] receipt = reader.access().isJoined() && options.ephemeral().acceptsRoom(room.getId())
+                ? userData.getReceiptEvent(userId, room, streamPosition)
+                : null;
+        ephemeralEvents = options.ephemeral().selectByType(receipt == null ? List.of() : List.of(receipt));
+    }
+
+    /**
+     * Ends the timeline with the user's present member event, which may lie outside the readable range. If the timeline's
+     * filter omits that event, it ends the state. The departure stands for a pending invite or knock: the next response
+     * reports that in its own section, so that the token records it and its end is reported too.
+     */
+    void addFinalMembership() {
+        StateEvent current = requireNonNull(reader.access().getMemberEvent());
+        boolean isPending = current.getMembership() == Membership.INVITE || current.getMembership() == Membership.KNOCK;
+        int position = (isPending ? requireNonNull(Memberships.findDeparture(current)) : current).getPosition();
+        RenderedEvent member = reader.readStateEvent(position);
+        if (!timeline.isEmpty() && timeline.getLast().position() == position) {
+            timeline.removeLast();
+        }
+        if (options.showsInTimeline(room.getId(), member)) {
+            trailingEvents.add(member);
+        }
+        // No response follows in which the state could repeat an event that matrix-js-sdk holds and ignores.
+        if (heldEndPosition > 0 || !options.showsInTimeline(room.getId(), member)) {
+            state.appendEvent(member);
+        }
+    }
+
+    /** Renders up to {@code maxBytes} of the next page in the background, while the client reads this one. */
+    void prefetchNextPage(int maxBytes) {
+        TimelineServices services = reader.services();
+        services.chunkCache()
+                .prefetchChunks(services.workQueue(), reader.view(), options.coding(), cursor.position(), maxBytes);
+    }
+
+    boolean hasChunks() {
+        return !chunks.isEmpty();
+    }
+
+    RoomCursor getCursor() {
+        return cursor;
+    }
+
+    int getByteCount() {
+        return byteCount + RenderedEvent.countBytes(state.getRenderedEvents());
+    }
+
+    /** Returns whether another response would have more for this room, even without a new event. */
+    boolean hasBacklog() {
+        return cursor.position() < reader.access().getEndPosition()
+                || cursor.hasBacklog(reader.view().getRetractions())
+                || syncRoom.messages().getRedactedMessages().isReviewPending();
+    }
+
+    boolean isEmpty() {
+        return !isWindow
+                && !limited
+                && !unreadChanged
+                && timeline.isEmpty()
+                && chunks.isEmpty()
+                && trailingEvents.isEmpty()
+                && state.getRenderedEvents().isEmpty()
+                && accountData.isEmpty()
+                && ephemeralEvents.isEmpty();
+    }
+
+    void write(SyncOutput syncOutput) {
+        JsonOutput output = syncOutput.getJson().beginObject(room.getId().toString());
+        output.beginObject(options.useStateAfter() ? "state_after" : "state").beginArray("events");
+        state.getRenderedEvents().forEach(event -> reader.writeSyncEvent(event, output));
+        output.endArray().endObject();
+        output.beginObject("timeline")
+                .writeBoolean("limited", limited)
+                .writeString("prev_batch", previousBatch.formatToken(reader))
+                .beginArray("events");
+        int index = 0;
+        for (WholeChunk chunk : chunks) {
+            while (index < timeline.size() && timeline.get(index).position() < chunk.startPosition()) {
+                reader.writeSyncEvent(timeline.get(index++), output);
+            }
+            syncOutput.writeValues(chunk.json());
+        }
+        timeline.subList(index, timeline.size()).forEach(event -> reader.writeSyncEvent(event, output));
+        trailingEvents.forEach(event -> reader.writeSyncEvent(event, output));
+        output.endArray()
+                .endObject()
+                .writeEvents("account_data", accountData)
+                .writeEvents("ephemeral", ephemeralEvents);
+        if (unread != null) {
+            unread.write(room, options.listsThreadCounts(), output);
+        }
+        if (summary != null) {
+            summary.write(reader.viewer(), output);
+        }
+        output.endObject();
+    }
+
+    private void addEvent(int position, int heldEndPosition) {
+        StateRow.collectRows(reader.view(), position, position + 1, stateRows);
+        if (!reader.access().canSee(position)) {
+            omitsUnreadableEvent |= !reader.access().isInRange(room.getEvent(position));
+            replaceUnreadableRedaction(position, heldEndPosition);
+            return;
+        }
+        RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
+        if (event != null) {
+            if (options.showsInTimeline(room.getId(), event)) {
+                timeline.add(event);
+                byteCount += event.json().length;
+                return;
+            }
+            unreadChanged = unreadChanged
+                    || syncRoom.messages()
+                            .mayChangeCounts(
+                                    room.getEvent(position), reader.viewer().userId());
+        }
+        omittedByteCount += reader.countReadBytes(position, event);
+    }
+
+    /** History visibility can hide a redaction, such as one between a leave and a join, from a reader of its target. */
+    private void replaceUnreadableRedaction(int position, int heldEndPosition) {
+        StoredEvent event = room.getEvent(position);
+        if (event.isAccepted() && event.getType().equals(EventTypes.REDACTION)) {
+            omittedByteCount += event.getPackedBody().textLength();
+            StoredEvent target = reader.view().getRedactions().findTarget(event);
+            if (target != null && target.getPosition() < heldEndPosition && isShown(position)) {
+                addRetraction(new Retractions.Retraction(target.getPosition(), position));
+            }
+        }
+    }
+
+    /** Returns whether the client may have got {@code event} in a leave section, such as the end of an invite. */
+    private boolean isHeldRemoval(RenderedEvent event) {
+        return event.position() < heldEndPosition
+                && event.type().equals(EventTypes.MEMBER)
+                && reader.viewer().userId().equals(event.stateKey())
+                && room.getState(room.getEvent(event.position()).getFrontierAfter())
+                                .getMembership(reader.viewer().userId())
+                        != Membership.JOIN;
+    }
+
+    private boolean isShown(int position) {
+        return reader.view().showEvent(position, reader.view().createDependencies()) != null;
+    }
+
+    /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
+    private boolean addWholeChunk(int position, int maxBytes) {
+        WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks()
+                ? reader.services().chunkCache().findChunk(reader.view(), options.coding(), position)
+                : null;
+        // An event of the viewer may need a transaction ID.
+        if (chunk == null
+                || chunk.json().inputLength() > maxBytes
+                || chunk.getSenders().contains(reader.viewer().userId())) {
+            return false;
+        }
+        stateRows.addAll(chunk.stateRows());
+        if (chunk.json().inputLength() > 0) {
+            chunks.add(chunk);
+            byteCount += chunk.json().inputLength();
+        }
+        return true;
+    }
+
+    private boolean takesWholeChunks() {
+        return reader.access().canSeeAll()
+                && options.timeline().acceptsAllEvents()
+                && options.timeline().acceptsRoom(room.getId());
+    }
+
+    private Set<String> collectSenders() {
+        Set<String> senders = RenderedEvent.collectSenders(timeline);
+        chunks.forEach(chunk -> senders.addAll(chunk.getSenders()));
+        return senders;
+    }
+
+    /**
+     * Applies the retractions that follow {@code since}, and returns the next index.
+     *
+     * @param addsLiftedEvents whether the timeline gets the events that a lift made visible, or is only limited
+     */
+    private int readRetractions(RoomCursor since, int maxBytes, boolean addsLiftedEvents) {
+        Retractions retractions = reader.services().registry().searchRetractions(syncRoom);
+        int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + MAX_PAGE_LENGTH);
+        int index = since.retractionIndex();
+        for (int usedBytes = 0; index < endIndex && usedBytes <= maxBytes; index++) {
+            Retractions.Retraction retraction = retractions.getRetraction(index);
+            int position = retraction.targetPosition();
+            if (retraction.kind() == Retractions.Kind.REDACTION) {
+                usedBytes += RETRACTION_BYTES;
+                if (position < getHeldEndPosition(since)) {
+                    unreadChanged |= reader.access().canSee(position);
+                    addRetraction(retraction);
+                }
+            } else if (since.hasPassedLiftedEvent(retraction) && reader.access().canSee(position)) {
+                if (retraction.kind() == Retractions.Kind.DELIVERY && addsLiftedEvents) {
+                    usedBytes += addLiftedEvent(position);
+                } else {
+                    // A client ignores an event whose ID it knows, so only a new timeline undoes a redaction.
+                    limited = true;
+                }
+            }
+        }
+        return index;
+    }
+
+    /** Adds an event that the cursor passed while it was void, and returns the number of bytes that were read. */
+    private int addLiftedEvent(int position) {
+        RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
+        if (event != null) {
+            unreadChanged = true;
+            if (options.showsInTimeline(room.getId(), event)) {
+                timeline.add(event);
+                byteCount += event.json().length;
+            }
+        }
+        return reader.countReadBytes(position, event);
+    }
+
+    private void addRetraction(Retractions.Retraction retraction) {
+        int position = retraction.targetPosition();
+        if ((reader.access().canSee(position) || state.containsEvent(position))
+                && !reader.view().isShownInFull(position)) {
+            unreadChanged = true;
+            // The synthetic redaction has the sender and the timestamp of its cause.
+            int causePosition =
+                    reader.access().canSee(retraction.causePosition()) ? retraction.causePosition() : position;
+            RenderedEvent event = EventRenderer.renderRetraction(room.getEvent(position), room.getEvent(causePosition));
+            trailingEvents.add(event);
+            byteCount += event.json().length;
+        }
+    }
+
+    /** Returns the position from which on a client with the cursor {@code since} holds no event. */
+    private int getHeldEndPosition(RoomCursor since) {
+        return Math.max(heldEndPosition, since.position());
+    }
+
+    private void addLazyMembers(RoomCursor.StateCursor since, int endPosition) {
+        if (options.state().lazyLoadMembers()) {
+            state.addMembers(this::collectSenders, endPosition);
+            // A decline changes the counts, but not the frontier.
+            if (reader.access().isJoined()
+                    && (since.frontier() != room.getCurrentFrontier()
+                            || (reader.view().getDeclineCount() > 0 && (isWindow || !stateRows.isEmpty())))) {
+                RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(reader.view());
+                state.addMembers(() -> newSummary.getHeroes(reader.viewer()), endPosition);
+                summary = newSummary;
+            }
+        }
+    }
+}

@@ -1,0 +1,446 @@
+package org.dunmore.weft.server.client.sync;
+
+import it.unimi.dsi.fastutil.ints.IntIterator;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.server.client.common.WorkQueue;
+import org.dunmore.weft.server.client.render.EventRenderer;
+import org.dunmore.weft.server.client.render.RenderCache;
+import org.dunmore.weft.server.client.render.RoomReader;
+import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.client.render.Viewer;
+import org.dunmore.weft.server.feed.ChangeLog;
+import org.dunmore.weft.server.http.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to answer a sync request: what the client lacks, up to the limits of one response. It reads the rooms
+ * that changed, in slices. A room that it does not complete, or that changes meanwhile, is pending in the next token.
+ */
+final class SyncBatch {
+    /** Further windows wait for the next response once it has this size. */
+    private static final int WINDOW_BYTES = 2 << 20;
+
+    /** Pages up to this length go ahead of new rooms and of longer backlogs. */
+    private static final int MAX_SHORT_BACKLOG = RenderCache.CHUNK_LENGTH;
+
+    /** The number of {@link UserRooms} that one response checks. */
+    private static final int MAX_CHECKED_ROOMS = 64;
+
+    private static final Comparator<PlannedRoom> BACKLOG_ORDER = Comparator.comparingInt(PlannedRoom::backlog);
+
+    private final TimelineServices services;
+    private final SyncExtension extension;
+    private final SyncRegistry registry;
+    private final Viewer viewer;
+    private final SyncUser user;
+    private final SyncOptions options;
+    private final SyncToken since;
+    private final boolean skipsBacklogs;
+    private final boolean resendsState;
+    private final int maxPageBytes;
+    private final long changeNumber;
+    private final long streamPosition;
+    private final IntIterator unplannedRoomNumbers;
+    private final PriorityQueue<PlannedRoom> plannedRooms = new PriorityQueue<>(BACKLOG_ORDER);
+    private final Map<Integer, RoomProgress> pendingRooms = new HashMap<>();
+
+    /** The rooms that are or will be in the section {@code join} or {@code leave}. */
+    private final Set<RoomId> timelineRoomIds = new HashSet<>();
+
+    private final SyncResponse response;
+
+    /** The last room that was read, until its unread count is complete. */
+    private @Nullable RoomUpdate uncountedUpdate;
+
+    private long deadlineNanos;
+    private long latestJoinTimestamp;
+    private int checkedRoomCount;
+    private boolean hasBacklog;
+
+    private record PlannedRoom(SyncRoom room, RoomProgress progress, int backlog) {}
+
+    /** With {@code skipsBacklogs}, no long backlog advances. */
+    SyncBatch(
+            TimelineServices services,
+            SyncExtension extension,
+            Viewer viewer,
+            SyncUser user,
+            SyncOptions options,
+            SyncToken since,
+            boolean skipsBacklogs) {
+        this.services = services;
+        this.extension = extension;
+        this.viewer = viewer;
+        this.user = user;
+        this.options = options;
+        this.since = since;
+        this.skipsBacklogs = skipsBacklogs;
+        registry = services.registry();
+        resendsState = options.fullState() || since.kind() == SyncToken.Kind.ROLLED_BACK;
+        maxPageBytes = skipsBacklogs
+                ? RoomUpdate.TYPICAL_CHUNK_BYTES
+                : services.pageSizes().getMaxBytes(viewer);
+        latestJoinTimestamp = since.latestJoinTimestamp();
+        checkedRoomCount = since.checkedRoomCount();
+        registry.updateMemberships(user);
+        changeNumber = registry.getChangeLog().issueNumber();
+        streamPosition = services.userData().getStreamPosition();
+        unplannedRoomNumbers =
+                registry.listChangedRooms(user, since, resendsState).iterator();
+        response = new SyncResponse(new InviteUpdates(since.invites()));
+        if (user.streamPosition > since.streamPosition()) {
+            response.accountData = options.accountData()
+                    .selectByType(services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
+        }
+    }
+
+    /**
+     * Works for a few milliseconds, and returns whether all rooms are read or deferred.
+     *
+     * @param endsEarly whether to defer the remaining rooms at the end of the slice, unless the response is empty
+     */
+    boolean readSlice(boolean endsEarly) {
+        deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
+        boolean isFirstStep = true;
+        while (uncountedUpdate != null || unplannedRoomNumbers.hasNext() || !plannedRooms.isEmpty()) {
+            if (!isFirstStep && isLate() && !defersRemainingRooms(endsEarly)) {
+                return false;
+            }
+            isFirstStep = false;
+            if (unplannedRoomNumbers.hasNext()) {
+                int roomNumber = unplannedRoomNumbers.nextInt();
+                if (registry.hasRoom(roomNumber)) {
+                    planRoom(registry.getRoom(roomNumber));
+                }
+            } else if (defersRemainingRooms(endsEarly)) {
+                plannedRooms.forEach(this::deferRoom);
+                plannedRooms.clear();
+            } else if (uncountedUpdate == null) {
+                readRoom(plannedRooms.remove());
+            }
+            if (uncountedUpdate != null && uncountedUpdate.countUnreadSlice(user, deadlineNanos)) {
+                uncountedUpdate = null;
+            }
+        }
+        return true;
+    }
+
+    /** Adds the invites, and returns the response's token. Call it once, in the task of the last slice. */
+    SyncToken finishBatch() {
+        readInvites();
+        Map<RoomId, Integer> invites = response.invites.selectInvites();
+        response.invites
+                .getNewRoomIds()
+                .forEach(roomId -> registry.getUserRooms().addRoom(viewer.userId(), roomId));
+        return new SyncToken(
+                SyncToken.Kind.EXACT,
+                changeNumber,
+                streamPosition,
+                latestJoinTimestamp,
+                since.replayTimestamp(),
+                pendingRooms,
+                invites,
+                checkedRoomCount);
+    }
+
+    /** Returns whether a request with the next token would find work without a new event. */
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    int getByteCount() {
+        return response.byteCount;
+    }
+
+    boolean isEmpty() {
+        return response.isEmpty();
+    }
+
+    /** Prepares for the client's next request, if this response leaves a backlog. */
+    void prefetchNextPages() {
+        if (hasBacklog && !skipsBacklogs) {
+            services.pageSizes().recordPage(viewer, response.byteCount);
+            List<RoomUpdate> updates = response.joinedRooms.stream()
+                    .filter(update -> update.hasChunks() && update.hasBacklog())
+                    .toList();
+            updates.forEach(update -> update.prefetchNextPage(maxPageBytes / updates.size()));
+        }
+    }
+
+    Response toResponse(String tokenText, boolean isRolledBack, byte[] extensionProperties) {
+        response.extensionProperties = extensionProperties;
+        response.isRolledBack = isRolledBack;
+        return response.toResponse(options, tokenText, hasBacklog);
+    }
+
+    private boolean isLate() {
+        return System.nanoTime() - deadlineNanos > 0;
+    }
+
+    /** Returns whether the response is full, or should not wait for the long backlogs that remain. */
+    private boolean defersRemainingRooms(boolean endsEarly) {
+        if (uncountedUpdate != null || unplannedRoomNumbers.hasNext()) {
+            return false;
+        }
+        boolean isLongBacklog = plannedRooms.element().backlog > MAX_SHORT_BACKLOG;
+        return response.byteCount >= (isLongBacklog ? maxPageBytes : WINDOW_BYTES)
+                || (isLongBacklog && skipsBacklogs)
+                || ((isLongBacklog || endsEarly) && isLate() && !isEmpty());
+    }
+
+    private void planRoom(SyncRoom syncRoom) {
+        Room room = syncRoom.view().getRoom();
+        if (!options.room().acceptsRoom(room.getId())) {
+            return;
+        }
+        RoomProgress progress = registry.getProgress(since, viewer.userId(), room);
+        RoomCursor cursor = progress.cursor();
+        if (cursor != null && resendsState) {
+            progress = progress.withCursor(cursor.forgetState());
+        }
+        plannedRooms.add(new PlannedRoom(
+                syncRoom, progress, cursor == null ? MAX_SHORT_BACKLOG : room.getLength() - cursor.position()));
+    }
+
+    private void readRoom(PlannedRoom planned) {
+        if (!planned.progress.isInitial()
+                && extension.withholdsRoom(planned.room.view().getRoom())) {
+            keepRoomPending(planned);
+            return;
+        }
+        ReadAccess access = planned.room.view().getAccess(viewer.userId());
+        RoomReader reader = new RoomReader(
+                services,
+                viewer,
+                planned.room.view(),
+                planned.progress.isInitial() ? access : access.extendToLogPrefix());
+        RoomCursor cursor = planned.progress.cursor();
+        StateEvent join = access.findLatestJoin();
+        ChangeLog.RoomVersion version =
+                registry.getChangeLog().getVersion(reader.getRoom().getNumber(), planned.progress.changeNumber());
+        if (cursor == null
+                && !planned.progress.isInitial()
+                && !reader.isForgotten()
+                && EarlierJoins.hasReturnedJoin(reader.getRoom(), viewer.userId(), version, since)) {
+            cursor = RoomCursor.START;
+        }
+        if (join == null) {
+            if (cursor != null) {
+                timelineRoomIds.add(reader.getRoom().getId());
+                closeRoom(reader.getRoom().getId());
+            }
+            completeRoom(reader.getRoom(), null);
+            return;
+        }
+        latestJoinTimestamp = Math.max(latestJoinTimestamp, join.getTimestamp());
+        if (cursor != null) {
+            continueRoom(planned, reader, cursor);
+        } else {
+            startRoom(planned, reader, join, version);
+        }
+    }
+
+    /** Reads a room that the user has joined at some time, and that the client does not list as joined. */
+    private void startRoom(PlannedRoom planned, RoomReader reader, StateEvent join, ChangeLog.RoomVersion version) {
+        ReadAccess access = reader.access();
+        boolean isInitial = planned.progress.isInitial();
+        boolean isNewJoin = !isInitial && isNewJoin(join, version);
+        boolean isListedAsLeft = isInitial
+                && options.includeLeave()
+                && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN);
+        if ((!isNewJoin && !access.isJoined() && !isListedAsLeft) || reader.isForgotten()) {
+            completeRoom(reader.getRoom(), null);
+        } else if (reader.view().getOrder().indexSlice()
+                && !registry.searchRetractions(planned.room).isLiftPending()) {
+            // After a new join, everything that follows it arrives in pages.
+            startWindow(planned, reader, version, isNewJoin ? join.getPosition() + 1 : access.getEndPosition());
+        } else if (since.changeNumber() == SyncToken.INITIAL_NUMBER) {
+            plannedRooms.add(planned);
+        } else {
+            deferRoom(planned);
+        }
+    }
+
+    /** A client that followed the room before has kept its events and state, so it skips ahead from where it stopped. */
+    private void startWindow(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version, int endPosition) {
+        int resumePosition = EarlierJoins.findResumePosition(reader.getRoom(), viewer.userId(), version);
+        RoomUpdate update =
+                new RoomUpdate(reader, options, resumePosition == 0 ? 0 : getHeldEndPosition(version.length()));
+        RoomCursor cursor = new RoomCursor(Math.min(resumePosition, endPosition), 0, RoomCursor.StateCursor.EMPTY);
+        if (resumePosition == 0) {
+            update.readWindow(endPosition);
+        } else if (!update.skipToWindow(cursor, endPosition, RoomUpdate.TYPICAL_CHUNK_BYTES, deadlineNanos)) {
+            deferRoom(planned);
+            return;
+        }
+        addUpdate(planned, reader, update);
+    }
+
+    /** After a loss of data, the client may hold any event that arrives. */
+    private int getHeldEndPosition(int positionWithoutLoss) {
+        return since.replayTimestamp() > 0 ? Integer.MAX_VALUE : positionWithoutLoss;
+    }
+
+    /** Returns whether {@code join} reached this disk after {@code version}, at which the client last had all of the room. */
+    private boolean isNewJoin(StateEvent join, ChangeLog.RoomVersion version) {
+        if (since.kind() == SyncToken.Kind.CURSOR_LIST && join.getTimestamp() > since.replayTimestamp()) {
+            return join.getTimestamp() > since.latestJoinTimestamp();
+        }
+        return join.getPosition() >= version.length();
+    }
+
+    /** Divides the free bytes among the remaining rooms, in shares that fit a chunk. */
+    private void continueRoom(PlannedRoom planned, RoomReader reader, RoomCursor cursor) {
+        int freeBytes = maxPageBytes - response.byteCount;
+        int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
+        RoomUpdate update = new RoomUpdate(reader, options, getHeldEndPosition(0));
+        if (freeBytes <= 0) {
+            deferRoom(planned);
+        } else if (reader.access().getEndPosition() - cursor.position() <= options.maxBacklog()) {
+            update.readPage(cursor, maxBytes, deadlineNanos);
+            addUpdate(planned, reader, update);
+        } else if (update.skipToWindow(cursor, reader.access().getEndPosition(), maxBytes, deadlineNanos)) {
+            addUpdate(planned, reader, update);
+        } else {
+            deferRoom(planned);
+        }
+    }
+
+    private void addUpdate(PlannedRoom planned, RoomReader reader, RoomUpdate update) {
+        Room room = reader.getRoom();
+        update.readUserData(planned.progress.cursor() == null ? 0 : planned.progress.streamPosition());
+        response.byteCount += update.getByteCount();
+        timelineRoomIds.add(room.getId());
+        if (!reader.access().isJoined()
+                && update.getCursor().position() >= reader.access().getEndPosition()) {
+            update.addFinalMembership();
+            response.leftRooms.add(update);
+            completeRoom(room, null);
+            return;
+        }
+        if (update.hasBacklog()) {
+            hasBacklog = true;
+            pendingRooms.put(
+                    room.getNumber(),
+                    new RoomProgress(
+                            planned.progress.changeNumber(),
+                            services.userData().getStreamPosition(),
+                            update.getCursor()));
+        } else {
+            completeRoom(room, update.getCursor());
+        }
+        if (!update.isEmpty()) {
+            response.joinedRooms.add(update);
+            uncountedUpdate = update;
+        }
+    }
+
+    /** Records that the client has all of {@code room} as it is now, which may be later than {@code changeNumber}. */
+    private void completeRoom(Room room, @Nullable RoomCursor cursor) {
+        ChangeLog changeLog = registry.getChangeLog();
+        if (changeLog.getLatestVersion(room.getNumber()).lastNumber() > changeNumber) {
+            pendingRooms.put(
+                    room.getNumber(),
+                    new RoomProgress(
+                            changeLog.issueNumber(), services.userData().getStreamPosition(), cursor));
+        }
+    }
+
+    private void deferRoom(PlannedRoom planned) {
+        hasBacklog = true;
+        keepRoomPending(planned);
+    }
+
+    private void keepRoomPending(PlannedRoom planned) {
+        Room room = planned.room.view().getRoom();
+        pendingRooms.put(room.getNumber(), planned.progress);
+        if (planned.progress.cursor() != null) {
+            timelineRoomIds.add(room.getId());
+        }
+    }
+
+    private void readInvites() {
+        registry.updateMemberships(user);
+        for (Room room : user.invitedRooms) {
+            if (reportsInvitesOf(room.getId())
+                    && !room.isMemberHidden(viewer.userId())
+                    && !services.userData().isInviteDeclined(viewer.userId(), room)) {
+                response.invites.addLocalInvite(services.openReader(viewer, room));
+            }
+        }
+        for (RoomGateway.RemoteInvite invite : registry.getRemoteInvites(user)) {
+            if (reportsInvitesOf(invite.roomId())) {
+                response.invites.addRemoteInvite(invite);
+            }
+        }
+        if (checkedRoomCount != SyncToken.ALL_ROOMS_KNOWN) {
+            checkUserRooms();
+        }
+        for (RoomId roomId : registry.getDeletedMemberships().listUnreadRoomIds(viewer.userId(), since)) {
+            reportInviteOrLeave(roomId);
+        }
+        response.invites.getEndedRoomIds().stream()
+                .filter(this::reportsInvitesOf)
+                .forEach(this::closeRoom);
+    }
+
+    /** After a loss of data, the client may list any room that the user ever had. Ends those without a join or an invite. */
+    private void checkUserRooms() {
+        List<RoomId> roomIds =
+                registry.getUserRooms().listRoomIds(viewer.userId(), checkedRoomCount, MAX_CHECKED_ROOMS);
+        for (RoomId roomId : roomIds) {
+            if (registry.isRoomReturning(roomId)) {
+                user.scheduleWake();
+                return;
+            }
+            reportInviteOrLeave(roomId);
+            checkedRoomCount++;
+        }
+        hasBacklog |= roomIds.size() == MAX_CHECKED_ROOMS;
+    }
+
+    private void reportInviteOrLeave(RoomId roomId) {
+        if (response.invites.hasInvite(roomId)) {
+            response.invites.requireInvite(roomId);
+        } else if (reportsInvitesOf(roomId)) {
+            closeRoom(roomId);
+        }
+    }
+
+    /** Returns false for a room that is filtered out, or that is or will be in another section. */
+    private boolean reportsInvitesOf(RoomId roomId) {
+        Room room = services.rooms().findRoom(roomId);
+        return options.room().acceptsRoom(roomId)
+                && !timelineRoomIds.contains(roomId)
+                && (room == null || room.getCurrentState().getMembership(viewer.userId()) != Membership.JOIN);
+    }
+
+    private void closeRoom(RoomId roomId) {
+        Room room = services.rooms().findRoom(roomId);
+        StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, viewer.userId());
+        response.closedRooms.put(
+                roomId,
+                room != null
+                                && member != null
+                                && (member.getMembership() == Membership.LEAVE
+                                        || member.getMembership() == Membership.BAN)
+                        ? services.openReader(viewer, room).readStateEvent(member.getPosition())
+                        : EventRenderer.renderLeave(
+                                viewer.userId(),
+                                roomId + viewer.userId() + since.invites().get(roomId),
+                                since.latestJoinTimestamp()));
+    }
+}

@@ -1,4 +1,0 @@
-package org.dunmore.weft.server.client.timeline;
-
-/** The authenticated device that reads a room, and the hash of its access token. */
-public record Viewer(String userId, String deviceId, String tokenHash) {}

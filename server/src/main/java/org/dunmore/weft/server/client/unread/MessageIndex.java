@@ -1,0 +1,321 @@
+package org.dunmore.weft.server.client.unread;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.auth.StateKey;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.RoomState;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.Relation;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.dunmore.weft.server.client.push.PushEvent;
+import org.dunmore.weft.server.client.push.PushRules;
+import org.dunmore.weft.server.client.render.ReadMarker;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link MessageBlock}s of one room, which all readers share. A block is built on demand, and stored when full. */
+public final class MessageIndex {
+    /** Stands for the thread of an event that is no message, such as an edit. */
+    private static final int NO_MESSAGE = -2;
+
+    private static final int CACHE_BYTES = 3 << 20;
+    private static final int MAX_CONTENT_BYTES_PER_CALL = 1 << 20;
+
+    /** Further local users get no highlight from that message. */
+    private static final int MAX_MENTIONS_PER_MESSAGE = 64;
+
+    private final KeyValueStore store;
+    private final SizedCache<MessageBlock> cache;
+    private final RoomView view;
+    private final Room room;
+    private final String serverName;
+    private final RedactedMessages redactedMessages;
+    private RoomState hashedState = RoomState.EMPTY;
+    private int hashedFrontier = StateGraph.EMPTY_FRONTIER;
+    private long sealHash;
+    private int invalidationCount;
+    private long builtBlockCount;
+
+    public MessageIndex(KeyValueStore store, SizedCache<MessageBlock> cache, RoomView view, String serverName) {
+        this.store = store;
+        this.cache = cache;
+        this.view = view;
+        this.serverName = serverName;
+        room = view.getRoom();
+        redactedMessages = new RedactedMessages(store, view);
+    }
+
+    /** Returns a cache for the blocks of all rooms. */
+    public static SizedCache<MessageBlock> createCache() {
+        return new SizedCache<>(CACHE_BYTES, MessageBlock::estimateRetainedBytes);
+    }
+
+    /** Stores the length of each log at the first start of a release that records every erasure of a local message. */
+    public static void recordUpgradeLengths(KeyValueStore store, RoomRegistry rooms) {
+        byte[] doneKey = Table.ERASED_THREAD_ROOTS.createKey();
+        if (store.get(doneKey) == null) {
+            for (Room room : rooms.getRooms()) {
+                store.put(
+                        Table.ERASED_THREAD_ROOTS.createKey(room.getNumber()),
+                        new ByteWriter().writeInt(room.getLength()).toByteArray());
+            }
+            store.put(doneKey, new byte[0]);
+        }
+    }
+
+    private static boolean isMessageType(String type) {
+        return type.equals(EventTypes.MESSAGE) || type.equals("m.room.encrypted");
+    }
+
+    /** Returns a number that changes whenever an indexed message may have been redacted. */
+    int getInvalidationCount() {
+        return invalidationCount;
+    }
+
+    public RedactedMessages getRedactedMessages() {
+        return redactedMessages;
+    }
+
+    public long getBuiltBlockCount() {
+        return builtBlockCount;
+    }
+
+    /** Returns a hash of the seals in the current state, which is 0 if there are none. */
+    long getSealHash() {
+        if (hashedFrontier != room.getCurrentFrontier()) {
+            RoomState state = room.getCurrentState();
+            state.forEachSealDifference(
+                    hashedState, (oldEvent, newEvent) -> sealHash ^= hashSeal(oldEvent) ^ hashSeal(newEvent));
+            hashedState = state;
+            hashedFrontier = room.getCurrentFrontier();
+        }
+        return sealHash;
+    }
+
+    /**
+     * Returns the block of {@code position}, read up to its own end or at least {@code endPosition}. Returns null after
+     * it has read {@link #MAX_CONTENT_BYTES_PER_CALL} for an incomplete block, which the next call continues.
+     */
+    public @Nullable MessageBlock findBlock(int position, int endPosition) {
+        int blockIndex = position / MessageBlock.CAPACITY;
+        int startPosition = blockIndex * MessageBlock.CAPACITY;
+        int length = Math.min(MessageBlock.CAPACITY, endPosition - startPosition);
+        MessageBlock block = cache.get(room.getNumber(), blockIndex);
+        if (block != null && block.sealHash == getSealHash() && block.length >= length) {
+            return block;
+        }
+        cache.remove(room.getNumber(), blockIndex);
+        if (block == null && isFull(blockIndex)) {
+            byte[] stored = store.get(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex));
+            block = stored == null ? null : MessageBlock.decode(stored, getSealHash());
+        }
+        if (block == null || block.sealHash != getSealHash()) {
+            block = new MessageBlock(getSealHash());
+        }
+        ViewDependencies dependencies = view.createDependencies();
+        int contentBytes = 0;
+        while (block.length < length && contentBytes < MAX_CONTENT_BYTES_PER_CALL) {
+            contentBytes += addEvent(block, room.getEvent(startPosition + block.length), dependencies);
+            if (++block.length == MessageBlock.CAPACITY) {
+                store.put(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex), block.encode());
+                builtBlockCount++;
+            }
+        }
+        cache.put(room.getNumber(), blockIndex, block);
+        return block.length < length ? null : block;
+    }
+
+    public void handleRedaction(StoredEvent redaction) {
+        invalidatePositions(
+                IntStream.of(findTargetPosition(redaction.getBody())).filter(position -> position >= 0));
+    }
+
+    /** Stores the thread of a local user's message and its flag {@code keeps_unread}, which erasure removes from its content. */
+    public void handleErasure(int position, EventBody formerBody) {
+        if (isMessageType(formerBody.type()) && Identifiers.isUserOfServer(formerBody.sender(), serverName)) {
+            store.put(
+                    createErasedRootKey(position),
+                    new ByteWriter()
+                            .writeInt(findThreadRoot(Relation.fromBody(formerBody)))
+                            .writeBoolean(UnreadCount.keepsUnread(formerBody))
+                            .toByteArray());
+        }
+    }
+
+    /** Returns whether a local user's message marks nothing as read. That includes one that arrived without its content. */
+    public boolean keepsUnread(StoredEvent event) {
+        if (event.getErasure() == null) {
+            return UnreadCount.keepsUnread(event.getBody());
+        }
+        // Data format 5 or earlier stored no flag, and no record for a message of the main timeline.
+        byte[] stored = store.get(createErasedRootKey(event.getPosition()));
+        if (stored != null) {
+            return stored.length > Integer.BYTES && stored[Integer.BYTES] != 0;
+        }
+        byte[] upgradeLength = store.get(Table.ERASED_THREAD_ROOTS.createKey(room.getNumber()));
+        return upgradeLength == null || event.getPosition() >= ByteReader.getInt(upgradeLength, 0);
+    }
+
+    /** Discards the blocks of {@code positions}. */
+    public void invalidatePositions(IntStream positions) {
+        positions.map(position -> position / MessageBlock.CAPACITY).distinct().forEach(blockIndex -> {
+            invalidationCount++;
+            cache.remove(room.getNumber(), blockIndex);
+            if (isFull(blockIndex)) {
+                store.delete(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex));
+            }
+        });
+    }
+
+    private boolean isFull(int blockIndex) {
+        return blockIndex < room.getLength() / MessageBlock.CAPACITY;
+    }
+
+    /** Returns the bytes of content that it read. */
+    private int addEvent(MessageBlock block, StoredEvent event, ViewDependencies dependencies) {
+        if (!event.isAccepted() || event.isMerge()) {
+            return 0;
+        }
+        boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
+        // Nearly all of a gap takes this path, which copies no content.
+        if (!isLocal && block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
+            block.messages.set(block.length);
+            return 0;
+        }
+        EventBody body = event.getBody();
+        int targetPosition = event.isState() ? -1 : findTargetPosition(body);
+        if (targetPosition >= 0) {
+            block.redactionTargets.put(block.length, targetPosition);
+        }
+        PushEvent pushEvent = PushEvent.fromBody(body, () -> mayMentionRoom(event));
+        PushRules.Outcome outcome = PushRules.evaluateRules(pushEvent, null);
+        IntList mentions = listMentions(pushEvent, outcome);
+        int rootPosition = !event.isState() && isMessageType(body.type()) ? findThreadRoot(event, body) : NO_MESSAGE;
+        boolean isMessage = rootPosition != NO_MESSAGE;
+        ShownEvent shown = isMessage || outcome != PushRules.Outcome.NONE || !mentions.isEmpty()
+                ? view.showEvent(event.getPosition(), dependencies)
+                : null;
+        if (shown == null) {
+            return body.content().length;
+        }
+        StateKey sender = isLocal ? room.getStateGraph().findUser(body.sender()) : null;
+        if (sender != null) {
+            block.localSenders.put(
+                    block.length,
+                    sender.index() | (!isMessage || keepsUnread(event) ? MessageBlock.KEEPS_UNREAD_FLAG : 0));
+        }
+        if (shown.redaction() == null) {
+            block.messages.set(block.length, isMessage || outcome != PushRules.Outcome.NONE);
+            block.notices.set(block.length, isMessage && outcome == PushRules.Outcome.NONE);
+            mentions.forEach((int mention) -> block.mentions.addAll(IntList.of(block.length, mention)));
+        } else {
+            redactedMessages.addMessage(event, shown.redaction());
+        }
+        rootPosition = isMessage ? rootPosition : findRelatedThreadRoot(body);
+        if (rootPosition != ReadMarker.MAIN_TIMELINE) {
+            block.threadRoots.put(block.length, rootPosition);
+        }
+        return body.content().length;
+    }
+
+    /** Returns the values for {@link MessageBlock#mentions}. {@code commonOutcome} is that of a user whom the event does not name. */
+    private IntList listMentions(PushEvent event, PushRules.Outcome commonOutcome) {
+        if (commonOutcome == PushRules.Outcome.HIGHLIGHT) {
+            return IntList.of(MessageBlock.ALL_USERS | MessageBlock.HIGHLIGHT_FLAG);
+        }
+        IntList mentions = new IntArrayList(0);
+        PushRules.streamNamedUsers(event)
+                .filter(userId -> Identifiers.isUserOfServer(userId, serverName)
+                        && room.getStateGraph().namesUser(userId))
+                .distinct()
+                .limit(MAX_MENTIONS_PER_MESSAGE)
+                .forEach(userId -> {
+                    PushRules.Outcome outcome = PushRules.evaluateRules(event, userId);
+                    if (outcome != commonOutcome) {
+                        int userIndex = requireNonNull(room.getStateGraph().findUser(userId))
+                                .index();
+                        mentions.add(
+                                userIndex | (outcome == PushRules.Outcome.HIGHLIGHT ? MessageBlock.HIGHLIGHT_FLAG : 0));
+                    }
+                });
+        return mentions;
+    }
+
+    /** Returns whether the arrival of {@code event} may change the counts of {@code userId}. */
+    public boolean mayChangeCounts(StoredEvent event, String userId) {
+        return isMessageType(event.getType())
+                || event.getType().equals(EventTypes.REDACTION)
+                || PushRules.evaluateRules(PushEvent.fromBody(event.getBody(), () -> mayMentionRoom(event)), userId)
+                        != PushRules.Outcome.NONE;
+    }
+
+    /** An event that is no message, such as an edit, is in the thread that it names, or in that of the event to which it relates. */
+    private int findRelatedThreadRoot(EventBody body) {
+        Relation relation = Relation.fromBody(body);
+        int parentPosition = relation == null || relation.type().equals(Relation.THREAD)
+                ? -1
+                : room.findPosition(relation.parentId());
+        int rootPosition = findThreadRoot(
+                parentPosition < 0
+                        ? relation
+                        : Relation.fromBody(room.getEvent(parentPosition).getBody()));
+        return rootPosition == NO_MESSAGE ? ReadMarker.MAIN_TIMELINE : rootPosition;
+    }
+
+    private boolean mayMentionRoom(StoredEvent event) {
+        StateGraph graph = room.getStateGraph();
+        PowerLevels levels = LevelDocument.storesDeltas(room)
+                ? room.getState(event.getFrontierBefore()).getPowerLevels()
+                : graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
+        return levels.getUserLevel(event.getSender()) >= levels.getTable().getRoomMentionLevel();
+    }
+
+    private int findTargetPosition(EventBody body) {
+        EventId targetId = Contents.findRedactedId(body);
+        return targetId == null ? -1 : room.findPosition(targetId);
+    }
+
+    /** Returns the position of the root of a message's thread, {@link ReadMarker#MAIN_TIMELINE} or {@link #NO_MESSAGE}. */
+    public int findThreadRoot(StoredEvent event, EventBody body) {
+        byte[] stored = event.getErasure() == null ? null : store.get(createErasedRootKey(event.getPosition()));
+        return stored != null ? ByteReader.getInt(stored, 0) : findThreadRoot(Relation.fromBody(body));
+    }
+
+    private int findThreadRoot(@Nullable Relation relation) {
+        if (relation != null && relation.type().equals(Relation.REPLACE)) {
+            return NO_MESSAGE;
+        }
+        int rootPosition = relation != null && relation.type().equals(Relation.THREAD)
+                ? room.findPosition(relation.parentId())
+                : -1;
+        return rootPosition < 0 ? ReadMarker.MAIN_TIMELINE : rootPosition;
+    }
+
+    private byte[] createErasedRootKey(int position) {
+        return Table.ERASED_THREAD_ROOTS.createKey(room.getNumber(), position);
+    }
+
+    private static long hashSeal(@Nullable StateEvent event) {
+        return event != null ? event.getId().getLeadingWord() : 0;
+    }
+}

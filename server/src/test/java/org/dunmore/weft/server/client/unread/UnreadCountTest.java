@@ -1,0 +1,177 @@
+package org.dunmore.weft.server.client.unread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.fixture.SyncClient;
+import org.dunmore.weft.server.client.fixture.TestServer;
+import org.dunmore.weft.server.client.fixture.TestUser;
+import org.dunmore.weft.server.client.fixture.TwoServerRoom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UnreadCountTest extends TwoServerRoom {
+    private final SyncClient client = new SyncClient(alice, room);
+
+    @Test
+    void countsMessagesAfterTheReceiptAndTheOwnLastMessage() {
+        creator.sendTexts(room, "text", 3002);
+        assertUnreadCount(3002);
+        west.restartServer(west.store);
+        assertUnreadCount(3002);
+        sendReceipt(west.getRoom(room).getLength() - 2001);
+        assertUnreadCount(2000);
+        alice.sendText(room, "own");
+        assertUnreadCount(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"edited", "redacted", "erased", "edit erased"})
+    void changeOfAnOwnReplyMarksNothingAsReadOrUnread(String change) {
+        EventId root = creator.sendText(room, "root");
+        sendChild(creator, "m.thread", root);
+        creator.sendTexts(room, "text", 4);
+        EventId reply = sendChild(alice, "m.thread", root);
+        assertUnreadCount(5);
+
+        EventId target = change.startsWith("edit") ? sendChild(alice, "m.replace", reply) : reply;
+        if (!change.equals("edited")) {
+            alice.redactEvent(room, target);
+        }
+        if (change.endsWith("erased")) {
+            west.getRoom(room).eraseContent(west.getRoom(room).findPosition(target), null);
+        }
+        west.restartServer(west.store);
+
+        assertUnreadCount(5);
+    }
+
+    @Test
+    void ownMessageThatKeepsUnreadIsNotCountedAndMarksNothingAsRead() {
+        creator.sendTexts(room, "before", 1500);
+        alice.sendEvent(room, "m.room.message", null, TestServer.toJson("{'org.dunmore.weft.keeps_unread':true}"));
+        creator.sendTexts(room, "after", 1500);
+        assertUnreadCount(3000);
+        west.restartServer(west.store);
+        assertUnreadCount(3000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void erasureOfAnOwnMessageMarksNothingAsReadOrUnread(boolean keepsUnread) {
+        creator.sendTexts(room, "text", 5);
+        byte[] content = TestServer.toJson("{'org.dunmore.weft.keeps_unread':%s}".formatted(keepsUnread));
+        EventId own = alice.sendEvent(room, "m.room.message", null, content);
+        eraseOwnMessage(own);
+        west.restartServer(west.store);
+
+        assertUnreadCount(keepsUnread ? 5 : 0);
+    }
+
+    @Test
+    void upgradeKeepsTheEffectOfErasedAndUnerasedMessages() {
+        creator.sendTexts(room, "read", 5);
+        eraseOwnMessage(alice.sendText(room, "reply"));
+        creator.sendTexts(room, "unread", 3);
+        EventId queued = alice.sendEvent(
+                room, "m.room.message", null, TestServer.toJson("{'org.dunmore.weft.keeps_unread':true}"));
+        // Data format 5 has no entry for these messages.
+        west.store
+                .listKeys(Table.ERASED_THREAD_ROOTS.createKey(), Table.ERASED_THREAD_ROOTS.createKey(-1), 100)
+                .forEach(west.store::delete);
+        west.restartServer(west.store);
+        assertUnreadCount(3);
+
+        eraseOwnMessage(queued);
+        west.restartServer(west.store);
+        assertUnreadCount(3);
+    }
+
+    private void eraseOwnMessage(EventId eventId) {
+        alice.redactEvent(room, eventId);
+        west.getRoom(room).eraseContent(west.getRoom(room).findPosition(eventId), null);
+    }
+
+    @Test
+    void redactedAndVoidMessagesDoNotCount() {
+        EventId first = creator.sendText(room, "first");
+        creator.sendTexts(room, "text", 1100);
+        assertUnreadCount(1101);
+        creator.redactEvent(room, first);
+        creator.redactEvent(room, first);
+        creator.setLevel(room, bob, 100);
+        healServers();
+        assertUnreadCount(1100);
+
+        TestUser dave = west.getUser("dave");
+        dave.joinRoom(room);
+        dave.sendTexts(room, "spam", 5);
+        assertUnreadCount(1105);
+        bob.setSeal(room, "user:" + dave.id(), true);
+        healServers();
+        assertUnreadCount(1100);
+        creator.setSeal(room, "user:" + dave.id(), false);
+        assertUnreadCount(1105);
+    }
+
+    @Test
+    void receiptCoversLateEventsThatPrecedeItsEventInTheHistory() {
+        bob.sendTexts(room, "late", 3);
+        west.wallMillis = east.wallMillis + 1000;
+        int firstPosition = west.getRoom(room).getLength();
+        creator.sendTexts(room, "local", 2);
+        healServers();
+        assertUnreadCount(5);
+        sendReceipt(firstPosition);
+        assertUnreadCount(1);
+        sendReceipt(firstPosition + 1);
+        assertUnreadCount(0);
+    }
+
+    @Test
+    void eventsThatArriveAfterTheReceiptStayUnread() {
+        bob.sendTexts(room, "late", 3);
+        west.wallMillis = east.wallMillis + 1000;
+        int position = west.getRoom(room).findPosition(creator.sendText(room, "local"));
+        sendReceipt(position);
+        healServers();
+        assertUnreadCount(3);
+        sendReceipt(position);
+        assertUnreadCount(0);
+    }
+
+    @Test
+    void messagesThatTheUserMayNotReadDoNotCount() {
+        creator.setState(room, "m.room.history_visibility", "", "{'history_visibility':'joined'}");
+        alice.setMembership(room, alice, "leave");
+        healServers();
+        bob.sendTexts(room, "hidden", 3);
+        alice.joinRoom(room);
+        EventId target = creator.sendText(room, "visible");
+        healServers();
+        assertUnreadCount(1);
+        creator.redactEvent(room, target);
+        assertUnreadCount(0);
+    }
+
+    private void sendReceipt(int position) {
+        west.userData.addReceipt(west.api.getView(west.getRoom(room)), position);
+        west.api.handleReceipt(west.getRoom(room));
+    }
+
+    private EventId sendChild(TestUser sender, String relationType, EventId parentId) {
+        String content =
+                "{'body':'child','m.relates_to':{'rel_type':'%s','event_id':'%s'}}".formatted(relationType, parentId);
+        return sender.sendEvent(room, "m.room.message", null, TestServer.toJson(content));
+    }
+
+    private void assertUnreadCount(int expectedCount) {
+        client.catchUp();
+        assertThat(client.getUnreadCount()).as("incremental sync").isEqualTo(expectedCount);
+        assertThat(new SyncClient(alice, room).getUnreadCount())
+                .as("initial sync")
+                .isEqualTo(expectedCount);
+    }
+}
