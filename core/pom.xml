@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.dunmore.weft</groupId>
     <artifactId>weft</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>weft-core</artifactId>
 

@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.federation.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /** What this server knows of another, across connections. */
@@ -50,7 +51,8 @@ public final class Peer {
     /** The room versions that the last {@code Hello} did not name. */
     List<RoomVersion> missingRoomVersions = List.of();
 
-    boolean releaseKnown;
+    @Nullable
+    Release release;
 
     int dialCount;
     int failureCount;
@@ -300,7 +302,7 @@ public final class Peer {
                 failureCount > 0 ? failedSinceWallMillis : -1,
                 throttled ? evidence : "",
                 missingRoomVersions,
-                releaseKnown);
+                release);
     }
 
     long getCongestionMillis() {

@@ -25,6 +25,7 @@ import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
 import org.dunmore.weft.federation.wire.Message.Unknown;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -303,13 +304,15 @@ public final class PeerManager {
         boolean isFirstHello = !connection.hasReceivedHello();
         connection.setFeatures(featurePredictor.recordFeatures(connection.getPeer(), hello.features()));
         connection.getPeer().reportedSiteName = hello.siteName();
-        connection.getPeer().releaseKnown = true;
+        connection.getPeer().release = Release.fromHello(hello);
         List<RoomVersion> missingVersions = RoomVersionFeatures.listMissingVersions(hello.features());
         if (!missingVersions.isEmpty()
                 && connection.getPeer().missingRoomVersions.isEmpty()) {
             LOG.warn(
-                    "{} runs an earlier release: it lacks {} of this server's room versions {}",
+                    "{} runs Weft {} and this server {}: it lacks {} of this server's room versions {}",
                     connection.getPeer().getName(),
+                    connection.getPeer().release,
+                    Release.CURRENT,
                     missingVersions.stream().map(RoomVersion::getIdentifier).toList(),
                     RoomVersion.listIdentifiers());
         }
@@ -324,7 +327,8 @@ public final class PeerManager {
         connection.sendMessage(new Hello(
                 Protocol.FEATURES,
                 context.settings().site().isEmpty() ? sites.getOwnSiteName() : "",
-                duplicateKeys.describeRun(connection.getPeer())));
+                duplicateKeys.describeRun(connection.getPeer()),
+                Release.CURRENT));
     }
 
     /** Returns whether the first dial of a seed has neither completed nor failed. */

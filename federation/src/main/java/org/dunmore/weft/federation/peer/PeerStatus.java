@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.peer;
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.federation.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableSinceMillis the wall-clock time of the first failed contact since the last success, or -1
  * @param throttleEvidence why the peer is throttled now; empty if it is not
  * @param missingRoomVersions the room versions of this release that the peer's last {@code Hello} did not name
- * @param releaseKnown whether the peer has named its features since this server's start
+ * @param release null unless the peer has sent a {@code Hello} since this server's start
  */
 public record PeerStatus(
         String name,
@@ -22,7 +23,11 @@ public record PeerStatus(
         long unreachableSinceMillis,
         String throttleEvidence,
         List<RoomVersion> missingRoomVersions,
-        boolean releaseKnown) {
+        @Nullable Release release) {
+    public boolean releaseKnown() {
+        return release != null;
+    }
+
     /** Returns whether the peer runs a release without ranked rooms and contested redactions. */
     public boolean earlierRelease() {
         return missingRoomVersions.contains(RoomVersion.WEFT_1);

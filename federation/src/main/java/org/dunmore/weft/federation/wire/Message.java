@@ -23,8 +23,13 @@ public sealed interface Message {
      *
      * @param features the optional protocol features that the sender implements
      * @param siteName the name of a server that identifies the sender's site; empty if the sender has a site label
+     * @param release null from a release before 0.4.0
      */
-    record Hello(List<String> features, String siteName, Run run) implements Message {
+    record Hello(
+            List<String> features,
+            String siteName,
+            Run run,
+            @Nullable Release release) implements Message {
         /**
          * The sender's process.
          *
@@ -36,7 +41,7 @@ public sealed interface Message {
         }
 
         public Hello(List<String> features, String siteName) {
-            this(features, siteName, Run.UNNAMED);
+            this(features, siteName, Run.UNNAMED, null);
         }
 
         public static final int MAX_FEATURES = 256;

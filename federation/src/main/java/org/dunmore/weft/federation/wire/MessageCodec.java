@@ -70,8 +70,9 @@ public final class MessageCodec {
                 out.writeByte(0)
                         .writeList(m.features(), (name, w) -> w.writeString(name))
                         .writeString(m.siteName());
-                if (m.run().id() != 0) {
+                if (m.release() != null) {
                     out.writeInt(m.run().id()).writeBoolean(m.run().isRecipientDuplicated());
+                    m.release().write(out);
                 }
             }
             case Unknown m -> out.writeByte(m.type());
@@ -220,14 +221,7 @@ public final class MessageCodec {
         ByteReader in = new ByteReader(frame);
         int type = in.readByte();
         return switch (type) {
-            case 0 ->
-                new Hello(
-                        in.readList(
-                                Hello.MAX_FEATURES,
-                                "feature count",
-                                r -> r.readString(Identifiers.MAX_BYTES, "feature name")),
-                        in.readString(Identifiers.MAX_BYTES, "site name"),
-                        readRun(in));
+            case 0 -> readHello(in);
             case 1 -> new Ping();
             case 2 -> new Pong(in.readBoolean());
             case 3 -> new DirectoryDigest(in.readLong(), in.getRemaining() > 0 ? in.readVarint() : 0);
@@ -367,9 +361,14 @@ public final class MessageCodec {
         };
     }
 
-    private static Hello.Run readRun(ByteReader in) {
-        int id = in.getRemaining() > Integer.BYTES ? in.readInt() : 0;
-        return id == 0 ? Hello.Run.UNNAMED : new Hello.Run(id, in.readBoolean());
+    private static Hello readHello(ByteReader in) {
+        List<String> features = in.readList(
+                Hello.MAX_FEATURES, "feature count", r -> r.readString(Identifiers.MAX_BYTES, "feature name"));
+        String siteName = in.readString(Identifiers.MAX_BYTES, "site name");
+        int runId = in.getRemaining() > Integer.BYTES ? in.readInt() : 0;
+        return runId != 0
+                ? new Hello(features, siteName, new Hello.Run(runId, in.readBoolean()), Release.read(in))
+                : new Hello(features, siteName);
     }
 
     private static ByteWriter writeHeader(int type, RoomMessage message, ByteWriter out) {

@@ -27,7 +27,7 @@ public final class RoomVersionFeatures {
         return Arrays.stream(RoomVersion.values()).filter(version -> version != RoomVersion.MATRIX_12);
     }
 
-    private static String getFeature(RoomVersion version) {
+    static String getFeature(RoomVersion version) {
         return version == RoomVersion.WEFT_1 ? "ranked-rooms" : version.getIdentifier();
     }
 }

@@ -63,6 +63,7 @@ class MessageCodecTest {
     private final MediaMessage.Reference file = new MediaMessage.Reference(room, id, MediaId.fromHash(bytes));
     private final List<Message> messages = List.of(
             new Hello(List.of("feature"), "north"),
+            new Hello(List.of("feature"), "", new Hello.Run(7, true), new Release(1, 200, 3)),
             new Ping(),
             new Pong(),
             new Message.Busy(3, 70_000),

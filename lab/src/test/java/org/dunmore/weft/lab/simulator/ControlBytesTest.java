@@ -88,7 +88,7 @@ class ControlBytesTest {
 
     private Message rewriteMessage(Message message) {
         if (message instanceof Message.Hello hello) {
-            return new Message.Hello(features, hello.siteName(), hello.run());
+            return new Message.Hello(features, hello.siteName(), hello.run(), hello.release());
         }
         return sendsEmptyBatches ? new Message.Unknown(BATCH_TYPE) : message;
     }

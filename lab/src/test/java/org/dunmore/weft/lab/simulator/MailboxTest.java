@@ -185,7 +185,8 @@ class MailboxTest {
                                         .filter(name -> !name.equals(MailboxMessage.FEATURE))
                                         .toList(),
                                 hello.siteName(),
-                                hello.run())
+                                hello.run(),
+                                hello.release())
                         : message);
         startServers();
         mail.publishKeys(0, "keys");

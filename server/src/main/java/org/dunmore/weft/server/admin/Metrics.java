@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
@@ -21,6 +23,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TransportCounters;
@@ -56,6 +59,10 @@ final class Metrics {
                         .mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount())
                         .sum());
         addSourceRates(rooms.stream().flatMap(room -> node.getSourceStatuses(room.getId()).stream()));
+        Map<String, String> releasesByServer =
+                new TreeMap<>(Map.of(context.server().serverName(), Release.CURRENT.toString()));
+        peers.forEach(peer -> releasesByServer.compute(peer.name(), (_, _) -> ServerStatus.findRelease(peer, context)));
+        addReleases(releasesByServer);
         addGauge("peers_known", "Other servers of the federation", peers.size());
         addGauge(
                 "peers_connected",
@@ -153,6 +160,16 @@ final class Metrics {
                         .value(value.doubleValue())
                         .build())
                 .build());
+    }
+
+    private void addReleases(Map<String, String> releasesByServer) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name("weft_server_release").help("1 for each server whose release is known");
+        releasesByServer.forEach((name, release) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(Labels.of("server", name, "release", release))
+                .value(1)
+                .build()));
+        snapshots.metricSnapshot(gauge.build());
     }
 
     private void addSourceRates(Stream<SourceStatus> sources) {

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.federation.wire.Descriptor;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.client.status.Reachability;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** The content of the status page and of {@code GET /status}. docs/admin-api.md defines the fields. */
 public record ServerStatus(
         String serverName,
+        @Nullable String release,
         int generation,
         boolean keyCurrent,
         List<String> duplicatedServers,
@@ -83,6 +86,7 @@ public record ServerStatus(
                         new ThrottleRow(entry.peer().getName(), entry.roomId().toString(), entry.evidence()));
         return new ServerStatus(
                 context.server().serverName(),
+                Release.CURRENT.toString(),
                 context.setup().identity().certificate().generation(),
                 node.isOwnKeyCurrent(),
                 node.listDuplicatedServers(),
@@ -100,7 +104,7 @@ public record ServerStatus(
                 describeRecovery(node.getRecovery().getStatus()),
                 ServerLogReport.collectReport(context),
                 peers.stream()
-                        .map(peer -> describePeer(peer, sample, node))
+                        .map(peer -> describePeer(peer, sample, context))
                         .sorted(Comparator.comparing(PeerRow::name))
                         .toList(),
                 node.getRooms().getRooms().stream()
@@ -134,13 +138,21 @@ public record ServerStatus(
                 status.uncomparedServerNames());
     }
 
-    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, Node node) {
+    /** Returns the release that a handshake with {@code peer} has shown since this server's start, or null. */
+    static @Nullable String findRelease(PeerStatus peer, AdminContext context) {
+        Release incompatibleRelease =
+                Release.findByWireFormat(context.transport().otherWireFormats.get(peer.name()));
+        return Objects.toString(incompatibleRelease == null ? peer.release() : incompatibleRelease, null);
+    }
+
+    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, AdminContext context) {
         Descriptor descriptor = peer.descriptor();
         return new PeerRow(
                 peer.name(),
+                findRelease(peer, context),
                 peer.connected(),
                 sample.reachable().contains(peer.name()),
-                node.getRelays().findRelayName(peer.name()),
+                context.node().getRelays().findRelayName(peer.name()),
                 peer.roundTripMillis() < 0 ? null : peer.roundTripMillis(),
                 sample.unreachableSince().get(peer.name()),
                 descriptor == null ? List.of() : descriptor.addresses(),
@@ -180,6 +192,7 @@ public record ServerStatus(
     /** Another server of the federation. */
     public record PeerRow(
             String name,
+            @Nullable String release,
             boolean connected,
             boolean reachable,
             @Nullable String relay,

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.catchup.SourceStatus;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
 import org.dunmore.weft.server.http.Response;
@@ -44,13 +45,14 @@ final class StatusPage {
                 status.serverName(),
                 Html.format(
                         """
-                {}<p>Clock: {}. Key generation {}. {} MiB of disk free{}.</p>
+                {}<p>Weft {}. Clock: {}. Key generation {}. {} MiB of disk free{}.</p>
                 <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
                 <p>A server connects to a few neighbors only, and reaches the rest through them.</p>{}
                 """,
                         new StatusSummary(status).renderList(),
+                        Release.CURRENT,
                         Html.formatTime(status.time()),
                         status.generation(),
                         status.diskFreeBytes() >> 20,
@@ -66,7 +68,7 @@ final class StatusPage {
                         status.peers().size(),
                         status.peers().stream().filter(PeerRow::connected).count(),
                         renderTable(
-                                List.of("Server", "Link", "Round trip", "Site", "Addresses"),
+                                List.of("Server", "Link", "Round trip", "Site", "Release", "Addresses"),
                                 peers.map(peer -> getPeerCells(peer, status.time())))));
     }
 
@@ -118,6 +120,7 @@ final class StatusPage {
                 describeLink(peer, nowMillis),
                 peer.roundTripMs() == null ? "" : peer.roundTripMs() + " ms",
                 peer.site() + (peer.metered() ? " (metered)" : ""),
+                Objects.requireNonNullElse(peer.release(), ""),
                 peer.addresses().isEmpty() ? "none (dials out)" : String.join(", ", peer.addresses()));
     }
 

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.dunmore.weft.federation.recovery.DamageReport;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.admin.ServerStatus.PeerRow;
 import org.dunmore.weft.server.admin.ServerStatus.RecoveryRow;
 import org.dunmore.weft.server.admin.ServerStatus.RoomRow;
@@ -196,13 +197,14 @@ final class StatusSummary {
                 .collect(Collectors.groupingBy(
                         peer -> String.join(", ", peer.missingRoomVersions()),
                         TreeMap::new,
-                        Collectors.mapping(PeerRow::name, Collectors.toList())))
+                        Collectors.mapping(peer -> peer.name() + " (" + peer.release() + ")", Collectors.toList())))
                 .forEach((versions, names) -> addLine(
                         "warning",
-                        "{} cannot join rooms of version {} before an upgrade: {}.",
+                        "{} cannot join rooms of version {} before an upgrade: {}. This server runs {}.",
                         Html.formatCount(names.size(), "outdated server"),
                         versions,
-                        formatNames(names)));
+                        formatNames(names),
+                        Release.CURRENT));
     }
 
     private void addLine(String className, String template, Object... values) {

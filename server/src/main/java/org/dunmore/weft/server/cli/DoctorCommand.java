@@ -16,10 +16,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.recovery.DamageReport;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.ServerSetup;
 import org.dunmore.weft.server.SystemTime;
 import org.dunmore.weft.server.admin.ServerLogReport;
@@ -91,6 +94,7 @@ final class DoctorCommand implements Callable<Integer> {
                         "certificate",
                         "another process uses the key of " + name + ", as on a cloned machine; stop one of the two");
             }
+            checkReleases(status);
             checkDisk(status);
             checkDamage(status);
             checkClock(status.clockOffsetMs());
@@ -172,6 +176,27 @@ final class DoctorCommand implements Callable<Integer> {
                     "clients",
                     "the HTTPS certificate expires at " + expiry);
         }
+    }
+
+    private void checkReleases(ServerStatus status) {
+        String ownRelease = Objects.requireNonNullElse(status.release(), "0.3.0 or earlier");
+        if (ownRelease.equals(Release.CURRENT.toString())) {
+            printFinding(Level.OK, "release", "Weft " + ownRelease);
+        } else {
+            printFinding(
+                    Level.WARNING,
+                    "release",
+                    "the running server is Weft " + ownRelease + " and this command " + Release.CURRENT
+                            + "; restart the server");
+        }
+        status.peers().stream()
+                .filter(peer -> peer.release() != null && !peer.release().equals(ownRelease))
+                .collect(Collectors.groupingBy(
+                        PeerRow::release, TreeMap::new, Collectors.mapping(PeerRow::name, Collectors.joining(", "))))
+                .forEach((release, names) -> printFinding(
+                        Level.WARNING,
+                        "release",
+                        "this server runs " + ownRelease + ", and these run " + release + ": " + names));
     }
 
     private void checkDisk(ServerStatus status) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.cli;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.TextFiles;
 import org.dunmore.weft.server.storage.StorageException;
@@ -15,7 +16,7 @@ import picocli.CommandLine.ScopeType;
         name = "weft",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
-        version = "Weft 0.1.0",
+        versionProvider = Main.VersionProvider.class,
         description =
                 "Weft, a federated chat server. The launcher adds the commands demo, cluster, scenario, simulate and prepare.",
         subcommands = {
@@ -36,6 +37,13 @@ import picocli.CommandLine.ScopeType;
         })
 public final class Main {
     private Main() {}
+
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Weft " + Release.CURRENT};
+        }
+    }
 
     public static void main(String[] arguments) throws Exception {
         // The ahead-of-time cache cannot hold picocli's old class files, so a supervisor's command line bypasses the

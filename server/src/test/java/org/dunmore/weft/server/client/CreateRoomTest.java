@@ -8,6 +8,7 @@ import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,8 +39,8 @@ class CreateRoomTest {
             """)
     void selectsAVersionThatTheInviteesServersSupport(String expectedVersion, String body) {
         server.gateway.peerStatuses = List.of(
-                new PeerStatus("new.test", null, true, 1, -1, "", List.of(), true),
-                new PeerStatus("old.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
+                new PeerStatus("new.test", null, true, 1, -1, "", List.of(), Release.CURRENT),
+                new PeerStatus("old.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, Release.CURRENT));
 
         assertThat(server.getStateContent(amal.createRoom(body), "m.room.create", ""))
                 .isEqualTo("{'room_version':'" + expectedVersion + "'}");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class InviteeReleaseTest {
 
     @BeforeEach
     void addUnconnectedPeer() {
-        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, -1, -1, "", List.of(), false));
+        server.gateway.peerStatuses = List.of(new PeerStatus("b.test", null, false, -1, -1, "", List.of(), null));
     }
 
     @ParameterizedTest
@@ -40,7 +41,7 @@ class InviteeReleaseTest {
     @Test
     void newRoomHasTheNewestVersionOfThePreviousRelease() {
         server.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), true));
+                List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), Release.CURRENT));
         assertVersionOfNewRoom(false, "org.dunmore.weft.1");
     }
 
@@ -58,8 +59,8 @@ class InviteeReleaseTest {
 
     @Test
     void upgradeIsDetectedBeforeTheChoiceOfAVersion() {
-        server.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
+        server.gateway.peerStatuses = List.of(
+                new PeerStatus("b.test", null, false, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, Release.CURRENT));
         makePeerReachable(false);
 
         assertVersionOfNewRoom(true, "org.dunmore.weft.2");
@@ -84,7 +85,7 @@ class InviteeReleaseTest {
                     -1,
                     "",
                     isEarlierRelease ? FakeGateway.VERSIONS_AFTER_12 : List.of(),
-                    true));
+                    Release.CURRENT));
             return new byte[0];
         };
         server.gateway.reachablePeers.put("b.test", peer);

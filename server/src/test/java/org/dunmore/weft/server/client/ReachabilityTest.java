@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,8 +38,8 @@ class ReachabilityTest {
     }
 
     private Map<String, Long> sampleOutages(int roundTripMillis, long unreachableSinceMillis) {
-        server.gateway.peerStatuses = List.of(
-                new PeerStatus("b.test", null, false, roundTripMillis, unreachableSinceMillis, "", List.of(), true));
+        server.gateway.peerStatuses = List.of(new PeerStatus(
+                "b.test", null, false, roundTripMillis, unreachableSinceMillis, "", List.of(), Release.CURRENT));
         return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
                         server.api.getReachability().sampleServers()))
                 .join()

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.levels.LevelDocument;
@@ -107,8 +108,8 @@ class RoomUpgradeTest {
 
     @Test
     void outdatedServersAreNamed() {
-        west.gateway.peerStatuses =
-                List.of(new PeerStatus("b.test", null, true, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, true));
+        west.gateway.peerStatuses = List.of(
+                new PeerStatus("b.test", null, true, 1, -1, "", FakeGateway.VERSIONS_AFTER_12, Release.CURRENT));
         assertThat(requestUpgrade(amal, roomId)
                         .assertOk()
                         .get(RoomUpgrades.OUTDATED_SERVERS)
