@@ -14,6 +14,7 @@ final class DialRenewer {
     enum Kind {
         CONNECTION,
         PROBE,
+        RELAY,
         PRIORITIZATION
     }
 
@@ -43,6 +44,7 @@ final class DialRenewer {
         switch (request.kind) {
             case CONNECTION -> planner.requestConnection(request.peer, request.priority);
             case PROBE -> planner.requestProbe(request.peer, request.priority);
+            case RELAY -> planner.requestRelay(request.peer);
             case PRIORITIZATION -> planner.prioritizePeer(request.peer);
         }
         if (!request.peer.isConnected()) {

@@ -27,6 +27,10 @@ final class DialRequests {
         pendingRequests.add(new Request(Kind.PROBE, peer, priority));
     }
 
+    void requestRelay(Peer peer) {
+        pendingRequests.add(new Request(Kind.RELAY, peer, DialPriority.REQUIRED));
+    }
+
     void prioritizePeer(Peer peer) {
         pendingRequests.add(new Request(Kind.PRIORITIZATION, peer, DialPriority.REQUIRED));
     }

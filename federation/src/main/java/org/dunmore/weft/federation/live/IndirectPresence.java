@@ -49,13 +49,18 @@ final class IndirectPresence {
     Map<String, Long> getUnreachableMembers() {
         Map<String, Long> unreachable = new TreeMap<>();
         presence.getAbsences().forEach((member, absence) -> {
-            if (!member.isConnected() && !reachableMembers.contains(member)) {
+            if (!hasPath(member)) {
                 unreachable.put(
                         member.getName(),
                         Math.max(absence.sinceWallMillis(), lossWallMillisByMember.getOrDefault(member, 0L)));
             }
         });
         return unreachable;
+    }
+
+    /** Returns whether a connection, the tree or a chain of other links reaches {@code member}. */
+    boolean hasPath(Peer member) {
+        return member.isConnected() || !presence.getAbsences().containsKey(member) || reachableMembers.contains(member);
     }
 
     /** Passes on changed reports, and returns when to call again. */

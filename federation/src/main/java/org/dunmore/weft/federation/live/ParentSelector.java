@@ -105,6 +105,10 @@ final class ParentSelector {
         return selector.isSettled(parent) && challenger == null;
     }
 
+    boolean hasParent() {
+        return parent != null;
+    }
+
     void clearParent() {
         parent = null;
     }

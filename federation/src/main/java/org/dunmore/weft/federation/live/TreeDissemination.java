@@ -25,6 +25,8 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
  * links to the next candidates reveal a parent that withholds, and replace one that fails.
  */
 public final class TreeDissemination implements Dissemination {
+    private static final int MAX_RELAYED_CANDIDATE_COUNT = 4;
+
     private final RoomReplica replica;
     private final PeerManager peers;
     private final DialRequests dials;
@@ -92,6 +94,7 @@ public final class TreeDissemination implements Dissemination {
         setLinkModes(now);
         nextMillis = Math.min(nextMillis, presence.updateReports(now));
         nextMillis = Math.min(nextMillis, indirectPresence.updateReports(now));
+        requestRelays();
         Peer formerTarget = healCheck.getTarget();
         nextMillis = Math.min(nextMillis, healCheck.updateCheck(presence.getAbsences(), now));
         if (!Objects.equals(formerTarget, healCheck.getTarget())) {
@@ -231,6 +234,15 @@ public final class TreeDissemination implements Dissemination {
             }
         }
         lengthAtLastUpdate = replica.getRoom().getLength();
+    }
+
+    /** The top server of a side that no member connects to the rest asks for a relay to its first candidates. */
+    private void requestRelays() {
+        if (!selector.hasParent()
+                && bridgeFinder.getBridge() == null
+                && topology.getCandidates().stream().noneMatch(indirectPresence::hasPath)) {
+            topology.getCandidates().stream().limit(MAX_RELAYED_CANDIDATE_COUNT).forEach(dials::requestRelay);
+        }
     }
 
     private void setLinkModes(long now) {

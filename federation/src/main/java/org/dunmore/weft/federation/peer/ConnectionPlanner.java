@@ -130,6 +130,22 @@ public final class ConnectionPlanner {
         return priority != null && priority.isUrgent();
     }
 
+    /** Permits a relayed connection if the addresses of {@code peer} keep failing. A {@code REQUIRED} connection implies this. */
+    public void requestRelay(Peer peer) {
+        getNeed(peer).relayLeaseEndMillis = scheduler.getNow() + LEASE_MILLIS;
+    }
+
+    public boolean hasRelayRequest(Peer peer) {
+        DialNeed need = getNeed(peer);
+        long now = scheduler.getNow();
+        return now < need.relayLeaseEndMillis || need.connections.hasLease(DialPriority.REQUIRED, now);
+    }
+
+    /** Dials {@code peer}, which has an address, through a relay. Returns false if such a dial is in progress. */
+    public boolean tryDialThroughRelay(Peer peer) {
+        return dialer.tryStartFallbackDial(peer);
+    }
+
     Dialer getDialer() {
         return dialer;
     }
@@ -189,10 +205,13 @@ public final class ConnectionPlanner {
     /** If {@code peer} was unreachable, a split may have healed, which outdates the failures of the other peers. */
     private void recordReached(Peer peer) {
         long now = scheduler.getNow();
-        if (peer.hasFailed()) {
-            // On a saturated link, lost packets cause failures and recoveries all the time. Only the first peer of a
-            // site
-            // shows that a further link has healed.
+        // A relayed connection to a server with an address shows that the direct path has not healed.
+        if (peer.hasFailed()
+                && !(peer.isConnected()
+                        && peer.isRelayed()
+                        && !peer.getAddresses().isEmpty())) {
+            // On a saturated link, lost packets cause failures and recoveries all the time.
+            // Only the first peer of a site shows that a further link has healed.
             boolean firstOfSite =
                     now - getNeed(peer).siteRecoveredMillis > MAX_HEAL_INTERVAL_FACTOR * MIN_HEAL_INTERVAL_MILLIS
                             && !peer.getAddresses().isEmpty();

@@ -58,6 +58,9 @@ final class DialNeed {
     /** Until when a room without a parent waits for this peer. */
     long orphanLeaseEndMillis;
 
+    /** Until when a room has no path to this peer through other members. */
+    long relayLeaseEndMillis;
+
     /** When another peer of this one's site last recovered. */
     long siteRecoveredMillis = Scheduler.DISTANT_PAST;
 

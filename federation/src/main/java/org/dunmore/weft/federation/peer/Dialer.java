@@ -63,18 +63,25 @@ final class Dialer {
         final boolean handshakeCharged;
         Phase phase = Phase.CONNECTING;
         long securingSinceMillis;
+        int roundTripMillis;
 
         /** Until when an answer is accepted, if that is after the timeout. */
         long endMillis;
 
-        Dial(long id, Peer peer, long startMillis, boolean handshakeCharged) {
+        Dial(long id, Peer peer, List<String> addresses, long startMillis, boolean handshakeCharged) {
             this.id = id;
             this.peer = peer;
             this.startMillis = startMillis;
             this.handshakeCharged = handshakeCharged;
-            List<String> addresses = peer.getDialAddresses();
+
             addressIndex = Math.floorMod(peer.addressIndex, addresses.size());
             address = addresses.get(addressIndex);
+        }
+
+        /** Returns whether the dial uses a relay although the peer has an address. */
+        boolean isFallback() {
+            return address.startsWith(Peer.RELAY_ADDRESS_PREFIX)
+                    && !peer.getAddresses().isEmpty();
         }
 
         boolean isUnanswered() {
@@ -102,7 +109,8 @@ final class Dialer {
     /** Returns whether {@code peer} has a dial that was answered or, unless {@code ignoresUnanswered}, any dial. */
     boolean hasDial(Peer peer, boolean ignoresUnanswered) {
         for (Dial dial : getDials(peer)) {
-            if (!dial.isUnanswered() || (dial.phase == Phase.CONNECTING && !ignoresUnanswered)) {
+            if (!dial.isFallback()
+                    && (!dial.isUnanswered() || (dial.phase == Phase.CONNECTING && !ignoresUnanswered))) {
                 return true;
             }
         }
@@ -128,11 +136,27 @@ final class Dialer {
             // Extensions are periodic, so the rotation could give all of them to one address.
             peer.addressIndex = scheduler.drawRandom(addressCount);
         }
-        Dial dial = new Dial(allocateConnectionId(), peer, scheduler.getNow(), handshakeCharged);
+        Dial dial =
+                new Dial(allocateConnectionId(), peer, peer.getDialAddresses(), scheduler.getNow(), handshakeCharged);
         dial.endMillis = dial.startMillis + extendedMillis;
         peer.dialCount++;
+        openDial(dial, timeoutMillis);
+    }
+
+    /** Starts a dial through a relay, unless one is in progress. It delays no direct dial, and its failure is not reported. */
+    boolean tryStartFallbackDial(Peer peer) {
+        if (getDials(peer).stream().anyMatch(Dial::isFallback)) {
+            return false;
+        }
+        List<String> addresses = List.of(Peer.RELAY_ADDRESS_PREFIX + peer.getName());
+        openDial(
+                new Dial(allocateConnectionId(), peer, addresses, scheduler.getNow(), true), SHORT_DIAL_TIMEOUT_MILLIS);
+        return true;
+    }
+
+    private void openDial(Dial dial, long timeoutMillis) {
         dials.put(dial.id, dial);
-        getDials(peer).add(dial);
+        getDials(dial.peer).add(dial);
         scheduler.emitEffect(new Effect.Dial(dial.id, dial.address));
         scheduleTimeout(dial, timeoutMillis);
     }
@@ -141,20 +165,27 @@ final class Dialer {
     void secureDial(Peer peer) {
         for (Dial dial : getDials(peer)) {
             if (dial.phase == Phase.CONNECTED) {
-                dial.phase = Phase.SECURING;
-                dial.securingSinceMillis = scheduler.getNow();
-                scheduler.emitEffect(new Effect.Secure(dial.id));
-                scheduleTimeout(
-                        dial,
-                        HANDSHAKE_TIMEOUT_MILLIS + (long) HANDSHAKE_TIMEOUT_ROUND_TRIPS * peer.getRoundTripMillis());
+                startHandshake(dial, peer.getRoundTripMillis());
             }
         }
+    }
+
+    private void startHandshake(Dial dial, int roundTripMillis) {
+        dial.phase = Phase.SECURING;
+        dial.securingSinceMillis = scheduler.getNow();
+        dial.roundTripMillis = roundTripMillis;
+        scheduler.emitEffect(new Effect.Secure(dial.id));
+        scheduleTimeout(dial, HANDSHAKE_TIMEOUT_MILLIS + (long) HANDSHAKE_TIMEOUT_ROUND_TRIPS * roundTripMillis);
     }
 
     /** {@code measuredMillis} is 0 if the kernel has no sample, as after a repeated SYN without TCP timestamps. */
     void handleDialed(long connectionId, int measuredMillis) {
         Dial dial = dials.get(connectionId);
         if (dial == null) {
+            return;
+        }
+        if (dial.isFallback()) {
+            startHandshake(dial, measuredMillis);
             return;
         }
         long now = scheduler.getNow();
@@ -188,6 +219,9 @@ final class Dialer {
             return null;
         }
         removeDial(dial);
+        if (dial.isFallback() && !dial.peer.isConnected()) {
+            dial.peer.recordRoundTrip(dial.roundTripMillis, scheduler.getNow());
+        }
         return new CompletedDial(dial.peer, dial.address, scheduler.getNow() - dial.securingSinceMillis);
     }
 
@@ -238,7 +272,7 @@ final class Dialer {
     }
 
     private void reportFailure(Dial dial) {
-        if (dial.phase == Phase.EXTENDED) {
+        if (dial.phase == Phase.EXTENDED || dial.isFallback()) {
             return;
         }
         Peer peer = dial.peer;

@@ -127,6 +127,11 @@ final class PathEstimator {
         return isSimilar(getRouteMillis(), other.getRouteMillis());
     }
 
+    /** Discards the round trips before the latest, which took another path. */
+    void resetRoute() {
+        minRoundTripMillis = roundTripMillis;
+    }
+
     void recordOutage() {
         outageRoundTripMillis = minRoundTripMillis;
     }

@@ -315,8 +315,16 @@ public final class Peer {
         updateDistance();
     }
 
+    /** Returns whether the latest connection, which may have closed, ran through a relay. */
+    public boolean isRelayed() {
+        return relayed;
+    }
+
     /** Records whether the latest connection runs through a relay. */
     public void setRelayed(boolean value) {
+        if (value && !getAddresses().isEmpty()) {
+            path.resetRoute();
+        }
         relayed = value;
         updateDistance();
     }

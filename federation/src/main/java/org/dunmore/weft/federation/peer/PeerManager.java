@@ -408,6 +408,7 @@ public final class PeerManager {
         }
         for (Connection connection : connections.values()) {
             if (connection.getPeer().path.needsHandshakeSample()
+                    && !connection.getPeer().isRelayed()
                     && !connection.getPeer().getAddresses().isEmpty()) {
                 planner.requestProbe(connection.getPeer(), DialPriority.REQUIRED);
             }

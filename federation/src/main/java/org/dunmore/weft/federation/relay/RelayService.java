@@ -2,7 +2,6 @@ package org.dunmore.weft.federation.relay;
 
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,7 +12,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.RelayMessage;
 
-/** This server as a relay: it tells peers whom it is connected to, and splices their circuits. */
+/** This server as a relay: it splices its peers' circuits. */
 final class RelayService {
     /** Beyond this for all circuits together, those of the sender with the most queued bytes are closed. */
     private static final int MAX_QUEUED_BYTES = 8 << 20;
@@ -25,8 +24,6 @@ final class RelayService {
     /** The TLS, TCP and IP headers of a forwarded message, so that small messages are not cheaper than they are. */
     private static final int MESSAGE_OVERHEAD_BYTES = 100;
 
-    private static final int MAX_WATCH_COUNT_PER_PEER = 1024;
-
     private static final class Account {
         final TokenBucket byteBudget = new TokenBucket(BYTES_PER_SECOND, BURST_BYTES);
         final Set<SpliceEnd> ends = new LinkedHashSet<>();
@@ -36,30 +33,12 @@ final class RelayService {
     private final Scheduler scheduler;
     private final Map<String, RelayLink> links;
     private final Map<Peer, Account> accounts = new LinkedHashMap<>();
-    private final Map<RelayLink, Set<String>> watchedNames = new LinkedHashMap<>();
     private int totalQueuedBytes;
 
     /** {@code links} is a view of the direct connections, by peer name. */
     RelayService(Scheduler scheduler, Map<String, RelayLink> links) {
         this.scheduler = scheduler;
         this.links = links;
-    }
-
-    void handleWatch(RelayLink watcher, String serverName) {
-        Set<String> names = watchedNames.computeIfAbsent(watcher, _ -> new HashSet<>());
-        if (names.size() < MAX_WATCH_COUNT_PER_PEER && names.add(serverName) && links.containsKey(serverName)) {
-            sendRoute(watcher, serverName);
-        }
-    }
-
-    /** Tells the watchers that {@code link} has opened or closed. */
-    void handleLinkChanged(RelayLink link) {
-        watchedNames.remove(link);
-        watchedNames.forEach((watcher, names) -> {
-            if (names.contains(link.getPeer().getName())) {
-                sendRoute(watcher, link.getPeer().getName());
-            }
-        });
     }
 
     /** Returns false if there is no direct connection to the requested server. */
@@ -75,12 +54,6 @@ final class RelayService {
         sourceEnd.circuit = source.acceptCircuit(request, sourceEnd);
         targetEnd.circuit = target.openCircuit(false, source.getPeer().getName(), targetEnd);
         return true;
-    }
-
-    private void sendRoute(RelayLink watcher, String serverName) {
-        RelayLink target = links.get(serverName);
-        watcher.sendMessage(new RelayMessage.Route(
-                serverName, target == null ? 0 : Math.max(1, target.getPeer().getRoundTripMillis())));
     }
 
     private void closeLargestQueues() {

@@ -44,7 +44,9 @@ public final class Relays {
     private final Map<String, RouteFinder> finders = new HashMap<>();
     private final RouteFinder.DialBudget dialBudget;
     private final RelayService service;
+    private final RouteReporter reporter;
     private final HomeRelays homes;
+    private final RelayFallback fallback;
     private final Alarm renewalAlarm;
     private @Nullable TunnelProtocol tunnels;
 
@@ -52,6 +54,8 @@ public final class Relays {
         this.context = context;
         this.peers = peers;
         service = new RelayService(context.scheduler(), links);
+        reporter = new RouteReporter(context, peers, links);
+        fallback = new RelayFallback(context, peers, links, this::getFinder);
         homes = new HomeRelays(context, peers, links);
         dialBudget = new RouteFinder.DialBudget(context.settings().metered());
         renewalAlarm = new Alarm(context.scheduler(), this::renewConnections);
@@ -78,7 +82,7 @@ public final class Relays {
         if (!relayed) {
             RelayLink link = new RelayLink(connection, context.scheduler());
             links.put(peerName, link);
-            service.handleLinkChanged(link);
+            reporter.handleLinkChanged(link);
             if (tunnels != null) {
                 tunnels.scheduleDials();
             }
@@ -89,7 +93,7 @@ public final class Relays {
         RelayLink link = links.remove(connection.getPeer().getName());
         if (link != null) {
             registeredLinks.remove(link);
-            service.handleLinkChanged(link);
+            reporter.handleLinkChanged(link);
             List.copyOf(link.circuits.values()).forEach(Circuit::handleClosed);
         }
     }
@@ -129,7 +133,8 @@ public final class Relays {
         }
         switch (message) {
             case RelayMessage.Register _ -> registeredLinks.add(link);
-            case RelayMessage.Watch watch -> service.handleWatch(link, watch.serverName());
+            case RelayMessage.Watch watch -> reporter.handleWatch(link, watch.serverName());
+            case RelayMessage.Unwatch unwatch -> reporter.handleUnwatch(link, unwatch.serverName());
             case RelayMessage.Route route -> {
                 RouteFinder finder = finders.get(route.serverName());
                 if (finder != null) {
@@ -174,6 +179,8 @@ public final class Relays {
         if (context.settings().isBehindNat()) {
             homes.renewConnections();
         }
+        fallback.renewSearches();
+        reporter.renewDials();
         for (RelayLink link : links.values()) {
             if (!link.circuits.isEmpty() || registeredLinks.contains(link)) {
                 link.connection.markUsed();

@@ -17,7 +17,7 @@ import org.dunmore.weft.federation.wire.RelayMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the relays that are connected to one server without an address, and chooses among them. A relay is asked once on
+ * Finds the relays that are connected to one server, and chooses among them. A relay is asked once on
  * a connection and then reports changes, so repeated dials of an absent server send nothing.
  */
 final class RouteFinder {
@@ -105,15 +105,34 @@ final class RouteFinder {
         alternativeDeadline = now + ALTERNATIVE_TIMEOUT_MILLIS;
     }
 
-    /** Returns the best known route, or null. Unless there is one without a penalty, it also extends the search. */
+    /** Asks {@code relay} for its route to the target, unless it has been asked or the site's budget is exhausted. */
+    void watchTarget(RelayLink relay) {
+        long now = context.scheduler().getNow();
+        if (!reportedRoundTrips.containsKey(relay) && tryChargeWatch(relay.getPeer(), now)) {
+            reportedRoundTrips.put(relay, 0);
+            relay.sendMessage(new RelayMessage.Watch(target.getName()));
+            answerDeadline = Math.max(
+                    answerDeadline,
+                    now + ANSWER_TIMEOUT_MILLIS + relay.getPeer().getRoundTripMillis());
+        }
+    }
+
+    void cancelWatches() {
+        reportedRoundTrips.keySet().forEach(relay -> relay.sendMessage(new RelayMessage.Unwatch(target.getName())));
+        reportedRoundTrips.clear();
+    }
+
+    /** Returns whether a relay reports a route. One with a penalty counts only if {@code acceptsPenalty}. */
+    boolean hasRoute(boolean acceptsPenalty) {
+        long now = context.scheduler().getNow();
+        return listRelaysWithRoute().stream().anyMatch(relay -> acceptsPenalty || getPenaltyMillis(relay, now) == 0);
+    }
+
+    /** Returns the best known route, or null. Unless one has no penalty, it extends the search for a target without an address. */
     @Nullable
     Route findRoute() {
         long now = context.scheduler().getNow();
-        reportedRoundTrips.keySet().removeIf(relay -> !relay.connection.isOpen());
-        List<RelayLink> relays = reportedRoundTrips.entrySet().stream()
-                .filter(entry -> entry.getValue() > 0)
-                .map(Map.Entry::getKey)
-                .toList();
+        List<RelayLink> relays = listRelaysWithRoute();
         RelayLink best = relays.stream()
                 .filter(relay -> !relay.connection.isOverdue())
                 .min(Comparator.comparingLong((RelayLink relay) -> getPenaltyMillis(relay, now))
@@ -121,12 +140,9 @@ final class RouteFinder {
                         .thenComparingInt(this::getRoundTripMillis))
                 .orElse(null);
         if (best == null || getPenaltyMillis(best, now) > 0) {
-            updateUrgency();
-            if (urgent) {
-                dialUnreachableHomes();
+            if (target.getAddresses().isEmpty()) {
+                extendSearch(now);
             }
-            askConnectedRelays(now);
-            dialNextRelay(now);
             if (best == null || now < alternativeDeadline) {
                 return null;
             }
@@ -138,6 +154,23 @@ final class RouteFinder {
                 best,
                 roundTripMillis,
                 relays.stream().anyMatch(relay -> 2 * getRoundTripMillis(relay) < roundTripMillis));
+    }
+
+    private List<RelayLink> listRelaysWithRoute() {
+        reportedRoundTrips.keySet().removeIf(relay -> !relay.connection.isOpen());
+        return reportedRoundTrips.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private void extendSearch(long now) {
+        updateUrgency();
+        if (urgent) {
+            dialUnreachableHomes();
+        }
+        askConnectedRelays(now);
+        dialNextRelay(now);
     }
 
     private void updateUrgency() {
@@ -157,15 +190,7 @@ final class RouteFinder {
                 .filter(Peer::isConnected)
                 .flatMap(candidate -> Stream.ofNullable(links.get(candidate.getName())))
                 .limit(asksAll ? MAX_ASKED_COUNT : HomeRelays.HOME_COUNT)
-                .forEach(relay -> {
-                    if (!reportedRoundTrips.containsKey(relay) && tryChargeWatch(relay.getPeer(), now)) {
-                        reportedRoundTrips.put(relay, 0);
-                        relay.sendMessage(new RelayMessage.Watch(target.getName()));
-                        answerDeadline = Math.max(
-                                answerDeadline,
-                                now + ANSWER_TIMEOUT_MILLIS + relay.getPeer().getRoundTripMillis());
-                    }
-                });
+                .forEach(this::watchTarget);
     }
 
     private boolean tryChargeWatch(Peer relay, long now) {

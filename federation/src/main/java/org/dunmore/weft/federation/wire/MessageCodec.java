@@ -279,7 +279,7 @@ public final class MessageCodec {
                         in.readBoolean(),
                         ErasureEvents.readProofList(in),
                         in.readVarint());
-            case 42, 43, 44, 45, 46, 47, 48 -> new Message.Relay(RelayCodec.decode(type, in));
+            case 42, 43, 44, 45, 46, 47, 48, 208 -> new Message.Relay(RelayCodec.decode(type, in));
             case LinkCodec.REPORT, LinkCodec.GRANT, LinkCodec.RECEIPT, LinkCodec.INTERVAL ->
                 new Message.LinkControl(LinkCodec.decode(type, in));
             case 71 -> new Message.Busy(in.readVarint(), in.readVarint());

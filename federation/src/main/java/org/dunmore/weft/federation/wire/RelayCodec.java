@@ -12,6 +12,7 @@ final class RelayCodec {
         switch (message) {
             case RelayMessage.Register _ -> out.writeByte(42);
             case RelayMessage.Watch m -> out.writeByte(43).writeString(m.serverName());
+            case RelayMessage.Unwatch m -> out.writeByte(208).writeString(m.serverName());
             case RelayMessage.Route m ->
                 out.writeByte(44).writeString(m.serverName()).writeVarint(m.roundTripMillis());
             case RelayMessage.Open m ->
@@ -31,6 +32,7 @@ final class RelayCodec {
         return switch (type) {
             case 42 -> new RelayMessage.Register();
             case 43 -> new RelayMessage.Watch(readServerName(in));
+            case 208 -> new RelayMessage.Unwatch(readServerName(in));
             case 44 -> new RelayMessage.Route(readServerName(in), in.readVarint());
             case 45 -> new RelayMessage.Open(in.readVarint(), in.readBoolean(), readServerName(in));
             case 46 ->

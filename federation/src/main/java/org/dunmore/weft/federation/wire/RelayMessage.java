@@ -5,8 +5,14 @@ public sealed interface RelayMessage {
     /** Asks the receiver to keep this connection open, because the sender has no address. */
     record Register() implements RelayMessage {}
 
-    /** Asks for a {@link Route} to {@code serverName}, now if there is one and whenever it changes. */
+    /**
+     * Asks for a {@link Route} to {@code serverName}, now if there is one and whenever it changes. If that server has an
+     * address, the receiver also dials it.
+     */
     record Watch(String serverName) implements RelayMessage {}
+
+    /** Ends a {@link Watch}. */
+    record Unwatch(String serverName) implements RelayMessage {}
 
     /** The round trip of the sender's direct connection to {@code serverName}; 0 if that connection has ended. */
     record Route(String serverName, int roundTripMillis) implements RelayMessage {}

@@ -131,6 +131,7 @@ class MessageCodecTest {
             new Message.Media(new MediaMessage.Reply(2, MediaMessage.Status.PENDING, 9, bytes)),
             new Message.Relay(new RelayMessage.Register()),
             new Message.Relay(new RelayMessage.Watch("east.test")),
+            new Message.Relay(new RelayMessage.Unwatch("east.test")),
             new Message.Relay(new RelayMessage.Route("east.test", 600)),
             new Message.Relay(new RelayMessage.Open(2, true, "east.test")),
             new Message.Relay(new RelayMessage.Data(2, bytes)),

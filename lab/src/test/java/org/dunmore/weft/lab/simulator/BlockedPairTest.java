@@ -3,8 +3,15 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.relay.Relays;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.RelayMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The camps b and c reach the hub a, but not each other. Times are simulated. */
 class BlockedPairTest {
@@ -26,6 +33,76 @@ class BlockedPairTest {
         assertThat(fixture.network.countDials(camps, camps) - formerDialCount).isBetween(8L, 48L);
         fixture.network.healNetwork();
         assertThat(fixture.exchangeMessages(campRoomId, 1, 2, 3, 4)).isLessThan(25_000);
+    }
+
+    /** Each relayed connection is closed after 5 minutes, so that the direct path is tried again. */
+    @ParameterizedTest
+    @CsvSource({"abc, false", "abc, true", "aaaaaabbbccc, false", "abbbbbbcccccc, false"})
+    void roomWithoutAHubMemberConvergesThroughARelay(String siteLabels, boolean isMetered) {
+        TreeFixture fixture = new TreeFixture(siteLabels);
+        List.of("ab", "ac", "bc").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
+        fixture.selectSites("bc").forEach(server -> server.setMetered(isMetered));
+        Simulation simulation = fixture.startServers().simulation;
+        int firstIndex = siteLabels.lastIndexOf('b');
+        int secondIndex = siteLabels.lastIndexOf('c');
+        RoomId roomId = fixture.createRankedRoom(firstIndex, secondIndex);
+        Relays relays = simulation.getServer(secondIndex).getNode().getRelays();
+        String firstName = simulation.getServer(firstIndex).getName();
+        simulation.runFor(300_000);
+
+        fixture.cutSites("b", "c");
+        fixture.exchangeMessages(roomId, firstIndex, secondIndex);
+        assertThat(relays.findRelayName(firstName)).isNotNull();
+        for (int round = 0; round < 200; round++) {
+            assertThat(fixture.exchangeMessages(roomId, firstIndex, secondIndex))
+                    .isLessThan(25_000);
+            simulation.runFor(5000);
+        }
+
+        fixture.network.healNetwork();
+        simulation.runFor(320_000);
+        assertThat(relays.findRelayName(firstName)).isNull();
+        assertThat(fixture.exchangeMessages(roomId, firstIndex, secondIndex)).isLessThan(1000);
+    }
+
+    @Test
+    void roomConvergesThroughARelayThatReturnsAfterAnHour() {
+        Simulation simulation = new Simulation(1, 8);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.splitNetwork(0);
+        fixture.splitNetwork(1);
+        fixture.sendMessages(0, 100);
+        fixture.sendMessages(1, 100);
+        simulation.runFor(3_600_000);
+
+        fixture.getNetwork()
+                .healNetwork(
+                        simulation.selectServers(0, 1), simulation.getServers().subList(2, 8));
+
+        fixture.awaitConvergence(0, 1);
+    }
+
+    /** The relay reports a route, and passes no circuit on. */
+    @Test
+    void relayThatDropsHandshakesDoesNotDelayAHeal() {
+        Simulation simulation = new Simulation(1, 3);
+        AtomicInteger droppedCount = new AtomicInteger();
+        Fixture.rewriteMessages(simulation.getServer(2), message -> {
+            if (message instanceof Message.Relay(RelayMessage.Open _)) {
+                droppedCount.incrementAndGet();
+                return new Message.Ping();
+            }
+            return message;
+        });
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        fixture.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(1));
+        fixture.sendMessage(1);
+        EventId eventId = fixture.sendMessage(0);
+        simulation.runUntil(() -> droppedCount.get() > 0, 60_000, () -> "no circuit was opened");
+
+        fixture.getNetwork().healNetwork();
+
+        assertThat(fixture.awaitEvent(1, eventId)).isLessThan(1000);
     }
 
     private static void sendMessages(TreeFixture fixture, RoomId roomId, int durationSeconds) {
