@@ -6,14 +6,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.lab.simulator.FrameFilter;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Server 2 joins a room that only the hostile server 1 claims to serve at first. */
+/** Server 2 joins a room that only the hostile server 1 claims to serve at first. No relay reaches server 3. */
 class HostileJoinSourceTest {
-    private final AttackFixture fixture =
-            new AttackFixture(1, 4, List.of(new AttackFixture.Attacker(1, Behavior.FALSE_SUMMARY)));
+    private final AttackFixture fixture = new AttackFixture(
+            1,
+            4,
+            List.of(new AttackFixture.Attacker(1, Behavior.FALSE_SUMMARY)),
+            created -> new FrameFilter(created.getServer(3)).discardMessages(Message.Relay.class::isInstance));
     private final Simulation simulation = fixture.simulation;
     private final RoomId roomId = simulation.awaitResult(simulation.getUser(3).createRoom("public"));
     private final CompletableFuture<EventId> join;

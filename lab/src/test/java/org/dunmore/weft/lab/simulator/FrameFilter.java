@@ -8,11 +8,11 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
 /** Replaces selected messages to a server by a {@code Ping}, as if the server had acknowledged and discarded them. */
-final class FrameFilter {
+public final class FrameFilter {
     private Predicate<Message> discarded = _ -> false;
 
     /** Applies from the next start of {@code server}. */
-    FrameFilter(SimulatedServer server) {
+    public FrameFilter(SimulatedServer server) {
         server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
             @Override
             public void onFrame(long connectionId, byte[] frame) {
@@ -33,7 +33,7 @@ final class FrameFilter {
         });
     }
 
-    void discardMessages(Predicate<Message> predicate) {
+    public void discardMessages(Predicate<Message> predicate) {
         discarded = predicate;
     }
 }
