@@ -27,10 +27,19 @@ is_listening_or_ended() {
   ! kill -0 "$server_pid" 2>/dev/null || is_listening
 }
 
+# A disk that fills during the start ends the process. One that fills just after it causes status 503.
+is_listening_ended_or_full() {
+  is_listening_or_ended || [[ $(curl -s --noproxy '*' --max-time 1 $url/_matrix/client/versions) == *"full disk"* ]]
+}
+
 # The arguments are options of strace.
-start_server() {
+spawn_server() {
   ${1:+strace --daemonize --follow-forks --output=strace.log} "$@" "$weft" server --config weft.toml >>server.log 2>&1 &
   server_pid=$!
+}
+
+start_server() {
+  spawn_server "$@"
   wait_until is_listening_or_ended 2>/dev/null
 }
 
@@ -82,14 +91,20 @@ list_messages >expected
 stop_jobs
 cp -a disk/data saved
 
-for free_kib in 0 300 1200; do
+# From about 900 KiB on, the disk fills after the rebuild, or not at all.
+for free_kib in 0 300 600 950 1000 1200; do
   echo "A rebuild has $free_kib KiB of free space."
   prepare_rebuild
   fallocate -l 1G disk/filler 2>/dev/null || true
   truncate -s "-${free_kib}K" disk/filler
   sync --file-system disk
-  start_server
-  grep -q 'No space left' server.log || fail_test "the error does not name the lack of space"
+  spawn_server
+  wait_until is_listening_ended_or_full 2>/dev/null
+  if ((free_kib > 600)) && is_listening && list_messages 2>/dev/null | cmp -s - expected; then
+    echo "The server serves all messages."
+  else
+    wait_until grep -q 'No space left' server.log
+  fi
   stop_jobs
   rm disk/filler
   start_server
