@@ -59,6 +59,7 @@ class RestoreAccessTest extends FederationFixture {
         createBackup("first");
         admin.post("/registration_tokens/delete", Map.of("token", token.path("token")));
         federation.addServer("south");
+        waitUntil(() -> admin.get("/status").path("peers").valueStream().anyMatch(peer -> !peer.path("addresses").isEmpty()));
         federation.stopServer("south");
         Path revocation = directory.resolve("south.revocation");
         LocalFederation.runCommand(
