@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.media;
 
+import org.dunmore.weft.core.codec.MalformedDataException;
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -34,8 +36,8 @@ final class MediaResponses {
 
     private MediaResponses() {}
 
-    /** Returns the file, or the one range of it that {@code request} selects. */
-    static Response createDownload(Request request, MediaStore store, MediaId id, MediaManifest manifest) {
+    /** Returns the file, or the one range of it that {@code request} selects. {@code refetch} replaces a damaged file. */
+    static Response createDownload(Request request, MediaStore store, MediaId id, MediaManifest manifest, Supplier<CompletableFuture<?>> refetch) {
         int length = manifest.length();
         long startOffset = 0;
         long endOffset = length;
@@ -55,7 +57,7 @@ final class MediaResponses {
         Response response = addSafetyHeaders(
                         Response.fromChunks(
                                 sanitizeContentType(manifest.contentType()),
-                                new FileChunks(store, id, manifest, (int) startOffset, (int) endOffset)),
+                                new FileChunks(store, id, manifest, refetch, (int) startOffset, (int) endOffset)),
                         requireNonNullElse(request.findPathParameter("fileName"), manifest.fileName()))
                 .withHeader("accept-ranges", "bytes")
                 .withHeader("content-length", Long.toString(endOffset - startOffset));
@@ -103,11 +105,14 @@ final class MediaResponses {
         private final MediaStore store;
         private final MediaId id;
         private final MediaManifest manifest;
+private final Supplier<CompletableFuture<?>> refetch;
         private final int endOffset;
         private int offset;
+private boolean released;
         private byte @Nullable [] chunk;
 
-        FileChunks(MediaStore store, MediaId id, MediaManifest manifest, int offset, int endOffset) {
+        FileChunks(MediaStore store, MediaId id, MediaManifest manifest, Supplier<CompletableFuture<?>> refetch, int offset, int endOffset) {
+this.refetch = refetch;
             this.manifest = manifest;
             this.store = store;
             this.id = id;
@@ -119,11 +124,24 @@ final class MediaResponses {
         public CompletableFuture<Void> prepareChunk() {
             return offset == endOffset
                     ? completedFuture(null)
-                    : store.readChunk(this, id, manifest, offset, Math.min(CHUNK_BYTES, endOffset - offset))
+                    : readNextChunk().exceptionallyCompose(this::retryAfterDamage)
                             .thenAccept(bytes -> {
                                 chunk = bytes;
                                 offset += bytes.length;
                             });
+        }
+
+        private CompletableFuture<byte[]> readNextChunk() {
+            return store.readChunk(this, id, manifest, offset, Math.min(CHUNK_BYTES, endOffset - offset));
+        }
+
+        /** The response continues, because the bytes that it has sent were verified against the same manifest. */
+        private CompletableFuture<byte[]> retryAfterDamage(Throwable failure) {
+            if (!(failure instanceof MalformedDataException)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            store.closeDownload(this);
+            return refetch.get().thenCompose(_ -> released ? CompletableFuture.failedFuture(failure) : readNextChunk());
         }
 
         @Override
@@ -135,6 +153,7 @@ final class MediaResponses {
 
         @Override
         public void releaseResources() {
+released = true;
             store.closeDownload(this);
         }
     }

@@ -643,8 +643,7 @@ class MediaTest extends FederationFixture {
         federation.startServer("south");
         assertThat(downloadFile(bob, uri).body()).isEqualTo(CONTENT);
 
-        // The origin detects its damage, and then fetches the file back.
-        assertThatThrownBy(() -> downloadFile(alice, uri)).isInstanceOf(IOException.class);
+        // The origin detects its damage, and fetches the file back during the response.
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
         assertThat(listFiles("north")).containsExactly(upload);
     }
