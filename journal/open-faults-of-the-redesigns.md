@@ -9,7 +9,6 @@ These were found by reading the fixes. None has been reproduced, and none has a 
 | Fault | What a fix needs |
 |---|---|
 | Rows that grant no access keep their last readable value after damage without a mirror | Withholding them would lose intact data. An upload's entry could be checked against the erasures |
-| A rebuild drops an event directly behind a gap if its `ORIGINS` row is lost too | Trying the known keys against the event's ID, as for a lost sender |
 | A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's, and a server never deletes its own events |
 | A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | 1b6777a5 compared clocks. No other record exists |
 | A departed top-level server that may hold a revocation blocks an erasure | It would have to send the revocation, which the origin may not read |

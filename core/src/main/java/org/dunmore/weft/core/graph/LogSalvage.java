@@ -1,5 +1,6 @@
 package org.dunmore.weft.core.graph;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -44,6 +45,7 @@ public final class LogSalvage implements RowContext {
 
     private final Map<RoomId, List<String>> localUserIdsByRoom;
     private final Set<Integer> searchedSenderIndexes = new HashSet<>();
+private final Set<Integer> searchedOriginIndexes = new HashSet<>();
     private final KeyValueStore store;
     private final int roomNumber;
     private final Collection<ServerCertificate> knownCertificates;
@@ -159,6 +161,25 @@ public final class LogSalvage implements RowContext {
         return verifiedUserIds.getOrDefault(keyIndex, "");
     }
 
+    /**
+     * Returns the origin of an unverifiable row: the stored one, one that a later event proves, or a key of the server of
+     * {@code sender}. The import tests it against the event's ID.
+     */
+    private @Nullable ServerCertificate findOrigin(StoredEvent row, String sender, RoomId roomId) {
+        int originIndex = row.getOriginIndex();
+        if (!originsByIndex.containsKey(originIndex) && searchedOriginIndexes.add(originIndex)) {
+            streamVerifiableRows(row.getPosition() + 1)
+                    .filter(later -> later.getOriginIndex() == originIndex)
+                    .findFirst()
+                    .ifPresent(later -> verifyRow(later, roomId));
+        }
+        return Optional.ofNullable(originsByIndex.get(originIndex))
+                .or(() -> knownCertificates.stream()
+                        .filter(certificate -> Identifiers.isUserOfServer(sender, certificate.name()))
+                        .findFirst())
+                .orElse(null);
+    }
+
     /** Returns how many events {@link #readEvents} has found missing or unreadable. The end of the log may lack more. */
     public int getUnreadableCount() {
         return unreadableCount + rows.countMissingRows();
@@ -226,7 +247,7 @@ public final class LogSalvage implements RowContext {
             String sender = lacksSender && !isVerifiable
                     ? findSenderInLaterEvents(keyIndex, row.getPosition(), roomId)
                     : body.sender();
-            ServerCertificate origin = originsByIndex.get(row.getOriginIndex());
+            ServerCertificate origin = findOrigin(row, sender, roomId);
             if (sender.isEmpty()
                     ? lacksSender
                     : hasSubstituteRoomId || (origin != null && Identifiers.isUserOfServer(sender, origin.name()))) {

@@ -167,6 +167,23 @@ class DiskDamageTest extends FederationFixture {
     }
 
     @Test
+    void eventDirectlyBehindAGapKeepsItsIdWithoutTheRowOfItsOrigin() throws Exception {
+        JsonClient bob = addSouth();
+        sendTexts("shared", 2 * SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        awaitEqualRooms();
+        federation.stopServer("south");
+        sendText("only-copy");
+        JsonNode expected = getSummary("north");
+
+        restartWithout(Table.SEGMENTS.createKey(0, SEGMENT_ROW_COUNT), Table.ORIGINS.createKey());
+        federation.startServer("south");
+
+        waitUntil(() -> getSummary("south").equals(expected));
+        assertThat(listTexts(bob)).isEqualTo(sentTexts);
+        assertThat(listReports("lost")).isEmpty();
+    }
+
+    @Test
     void gapInARoomWithoutAnotherServerIsFilledFromTheServerLog() throws Exception {
         federation.addServer("south");
         sendTexts("private", 2 * SEGMENT_ROW_COUNT);
