@@ -59,7 +59,11 @@ class RestoreAccessTest extends FederationFixture {
         createBackup("first");
         admin.post("/registration_tokens/delete", Map.of("token", token.path("token")));
         federation.addServer("south");
-        waitUntil(() -> admin.get("/status").path("peers").valueStream().anyMatch(peer -> !peer.path("addresses").isEmpty()));
+        // The status shows the site only once the descriptor is stored.
+        federation.stopServer("south");
+        federation.editConfig("south", "[federation]", "[federation]\nsite = \"camp\"");
+        federation.startServer("south");
+        waitUntil(() -> admin.get("/status").at("/peers/0/site").asString().equals("camp"));
         federation.stopServer("south");
         Path revocation = directory.resolve("south.revocation");
         LocalFederation.runCommand(
