@@ -1,6 +1,5 @@
 package org.dunmore.weft.core.graph;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -45,7 +45,7 @@ public final class LogSalvage implements RowContext {
 
     private final Map<RoomId, List<String>> localUserIdsByRoom;
     private final Set<Integer> searchedSenderIndexes = new HashSet<>();
-private final Set<Integer> searchedOriginIndexes = new HashSet<>();
+    private final Set<Integer> searchedOriginIndexes = new HashSet<>();
     private final KeyValueStore store;
     private final int roomNumber;
     private final Collection<ServerCertificate> knownCertificates;

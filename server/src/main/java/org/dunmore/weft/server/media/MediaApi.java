@@ -134,7 +134,8 @@ public final class MediaApi implements AutoCloseable {
     private CompletableFuture<Response> downloadFile(Request request, Session session) {
         MediaId id = parseMediaId(request);
         return openFile(request, session, id)
-                .thenApply(manifest -> MediaResponses.createDownload(request, store, id, manifest, () -> openFile(request, session, id)));
+                .thenApply(manifest -> MediaResponses.createDownload(
+                        request, store, id, manifest, () -> openFile(request, session, id)));
     }
 
     private CompletableFuture<Response> downloadThumbnail(Request request, Session session) {

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.media;
 
-import org.dunmore.weft.core.codec.MalformedDataException;
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -9,8 +7,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.net.URLEncoder;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.http.MatrixException;
@@ -37,7 +37,12 @@ final class MediaResponses {
     private MediaResponses() {}
 
     /** Returns the file, or the one range of it that {@code request} selects. {@code refetch} replaces a damaged file. */
-    static Response createDownload(Request request, MediaStore store, MediaId id, MediaManifest manifest, Supplier<CompletableFuture<?>> refetch) {
+    static Response createDownload(
+            Request request,
+            MediaStore store,
+            MediaId id,
+            MediaManifest manifest,
+            Supplier<CompletableFuture<?>> refetch) {
         int length = manifest.length();
         long startOffset = 0;
         long endOffset = length;
@@ -105,14 +110,20 @@ final class MediaResponses {
         private final MediaStore store;
         private final MediaId id;
         private final MediaManifest manifest;
-private final Supplier<CompletableFuture<?>> refetch;
+        private final Supplier<CompletableFuture<?>> refetch;
         private final int endOffset;
         private int offset;
-private boolean released;
+        private boolean released;
         private byte @Nullable [] chunk;
 
-        FileChunks(MediaStore store, MediaId id, MediaManifest manifest, Supplier<CompletableFuture<?>> refetch, int offset, int endOffset) {
-this.refetch = refetch;
+        FileChunks(
+                MediaStore store,
+                MediaId id,
+                MediaManifest manifest,
+                Supplier<CompletableFuture<?>> refetch,
+                int offset,
+                int endOffset) {
+            this.refetch = refetch;
             this.manifest = manifest;
             this.store = store;
             this.id = id;
@@ -124,7 +135,8 @@ this.refetch = refetch;
         public CompletableFuture<Void> prepareChunk() {
             return offset == endOffset
                     ? completedFuture(null)
-                    : readNextChunk().exceptionallyCompose(this::retryAfterDamage)
+                    : readNextChunk()
+                            .exceptionallyCompose(this::retryAfterDamage)
                             .thenAccept(bytes -> {
                                 chunk = bytes;
                                 offset += bytes.length;
@@ -153,7 +165,7 @@ this.refetch = refetch;
 
         @Override
         public void releaseResources() {
-released = true;
+            released = true;
             store.closeDownload(this);
         }
     }

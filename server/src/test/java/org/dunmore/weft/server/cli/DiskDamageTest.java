@@ -169,7 +169,9 @@ class DiskDamageTest extends FederationFixture {
     @Test
     void eventDirectlyBehindAGapKeepsItsIdWithoutTheRowOfItsOrigin() throws Exception {
         JsonClient bob = addSouth();
-        sendTexts("shared", 2 * SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
+        sendTexts(
+                "shared",
+                2 * SEGMENT_ROW_COUNT - getSummary("north").path("event_count").asInt());
         awaitEqualRooms();
         federation.stopServer("south");
         sendText("only-copy");
