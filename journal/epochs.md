@@ -1,6 +1,6 @@
 # State first, messages in epochs
 
-**A design. Nothing of it is built or modeled, and its sizes are estimates unless they name a source.**
+**The format is left out of `org.dunmore.weft.2`.** Only its display rules were modeled, and [the model](#the-model-and-the-decision) found two faults. Sizes are estimates unless they name a source.
 
 A server holds every event for ever: about 230 bytes each, if a 32 GB card lasts four days at 400 a second. A join of 1,000,000 events took 225 s over 1 Mbit/s. A ban arrives only with the messages before it.
 
@@ -65,6 +65,28 @@ Three things get weaker, and the promises must say so:
 - A state event depends only on lane 0. A client sees a ban, a topic or a leave before the messages that preceded it. That is the goal.
 - A joiner's reply can be shown before its question, if a relay withholds an older epoch that the joiner never held. The graph is the same as that of an invented link.
 - After a long split, the order interleaves the sides by epoch and not by time. A quiet side's messages sort near the split's start.
+
+## The model and the decision
+
+`checker/test/epoch-model.js` at 8d15f1b7 generates histories of five servers with 150 steps, about three changes of the sides, uneven traffic and epochs of 8 events.
+It compares a full replica with one that has a random floor. The figures are the histories of 2,000 with at least one such case.
+
+| Case | Honest | Clocks differ by up to 10 steps | One server invents links |
+|---|---|---|---|
+| The replicas differ in the order, in a seal's past or in a revocation's past | 0 | 0 | 0 |
+| An event sorts before one that its server had stored | 0 | 0 | 0 |
+| **The replicas differ in which messages they hold back** | 0 | 0 | **877** |
+| **A message sorts before one that was written over 20 steps earlier** | **1,492** | 1,493 | 1,506 |
+| The same in the present order | 0 | 4 | 0 |
+
+- **Different stories.** A joiner cannot tell an invented link below its floor from a real one. So it shows a message that every full replica, a moderator's included, holds back for ever.
+  Holding nothing back gives up P2 between epochs. A timeout gives it up after that timeout.
+- **The quiet side's messages are buried.** A busy side opens many epochs in a split, and a quiet camp none. After the heal, that camp's latest message sorts at the split's start. That is Weft's usual split.
+  Ordering by timestamp across epochs avoids it, but then a joiner's newest page depends on epochs that it lacks. That variant was not modeled.
+- A wrong guess: we expected the faults in seals and redactions. Links name no later epoch, so no path leaves a replica's epochs and returns.
+
+The model has no verdicts, forks or withheld epochs. The format was not built: it changes chains, packs and announcements, which the new catch-up was replacing at the same time, and it could not have been tested before the version became final.
+So a join still fetches the whole history, and a ban is verified only after the messages before it. The rest of this page describes the unbuilt design.
 
 ## Against the code
 
