@@ -6,6 +6,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.feed.ChangeFeed;
 import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.PollInterval;
 
@@ -19,4 +20,29 @@ public record ServerContext(
         RoomRegistry rooms,
         RoomGateway gateway,
         TimeSource time,
-        CommitGate commitGate) {}
+        CommitGate commitGate,
+        ChangeFeed feed) {
+    /** Starts the change feed. Call it before the server receives any event. */
+    public ServerContext(
+            ServerConfig config,
+            String serverName,
+            EventLoop eventLoop,
+            PollInterval pollInterval,
+            KeyValueStore store,
+            RoomRegistry rooms,
+            RoomGateway gateway,
+            TimeSource time,
+            CommitGate commitGate) {
+        this(
+                config,
+                serverName,
+                eventLoop,
+                pollInterval,
+                store,
+                rooms,
+                gateway,
+                time,
+                commitGate,
+                new ChangeFeed(store, rooms, eventLoop, commitGate));
+    }
+}

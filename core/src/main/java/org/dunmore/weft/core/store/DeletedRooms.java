@@ -63,6 +63,7 @@ public final class DeletedRooms {
             Table.UNAPPLIED_RECEIPTS,
             Table.READER_COUNTS,
             Table.ROOM_CHANGES,
+            Table.FEED_CURSORS,
             Table.MESSAGE_BLOCKS,
             Table.ERASED_THREAD_ROOTS,
             Table.SEARCH_FILTERS,

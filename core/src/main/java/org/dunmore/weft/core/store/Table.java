@@ -129,9 +129,12 @@ public enum Table {
     REDACTED_MESSAGES(0xB2),
     REQUESTED_WITHDRAWALS(0x7B, Kind.REPLICATED),
 
-    // Admission: 0x90-0x97
+    // Admission: 0x90-0x91
     FLOODING_KEYS(0x90),
     DELIVERED_FORKS(0x91),
+
+    // Change feed: 0x92-0x97
+    FEED_CURSORS(0x92),
 
     // Server log: 0xA0-0xAF
     LOG_ID(0xA0, Kind.PRIMARY),

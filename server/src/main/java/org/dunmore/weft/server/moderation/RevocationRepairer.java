@@ -49,7 +49,7 @@ public final class RevocationRepairer {
 
     public static void startRepairs(ServerContext context, ViewRegistry views) {
         RevocationRepairer repairer = new RevocationRepairer(context, views);
-        context.rooms().addAppendListener(repairer::checkRoom);
+        context.feed().addStateListener(repairer::checkRoom);
         Iterator<Room> initialRooms = context.rooms().getRooms().iterator();
         repairer.scheduleTask(SLOW_RETRY_MILLIS, () -> repairer.checkInitialRooms(initialRooms));
     }

@@ -3,22 +3,12 @@ package org.dunmore.weft.server.client.history;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
-import org.dunmore.weft.core.view.ReadAccess;
-import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.server.client.render.RoomReader;
-import org.dunmore.weft.server.client.sync.EarlierJoins;
-import org.dunmore.weft.server.client.sync.RoomCursor;
-import org.dunmore.weft.server.client.sync.RoomProgress;
-import org.dunmore.weft.server.client.sync.RoomUpdate;
-import org.dunmore.weft.server.client.sync.SyncRegistry;
-import org.dunmore.weft.server.client.sync.SyncToken;
-import org.dunmore.weft.server.client.sync.SyncTokens;
-import org.dunmore.weft.server.feed.ChangeLog;
+import org.dunmore.weft.server.client.render.TokenPositions;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     no event from that position on
  */
 public record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int logBound, int readLength) {
-    public static final int NO_BOUND = -1;
+    public static final int NO_BOUND = TokenPositions.NO_POSITION;
     public static final HistoryToken UNBOUNDED = fromLogPosition(NO_BOUND);
 
     private static final Pattern SYNTAX =
@@ -58,11 +48,9 @@ public record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int l
         if (text == null || text.isEmpty()) {
             return UNBOUNDED;
         }
-        if (SyncTokens.hasTokenPrefix(text)) {
-            SyncToken token = reader.services().tokens().parseToken(text, reader.viewer(), parameterName);
-            // A rollback lowers the token's positions, and the events that preceded it can return at any later
-            // position.
-            return isUpperEnd && token.hasLoweredPositions() ? UNBOUNDED : fromSyncToken(token, isUpperEnd, reader);
+        TokenPositions tokens = reader.services().tokenPositions();
+        if (tokens.isSyncToken(text)) {
+            return fromLogPosition(tokens.findPosition(text, parameterName, isUpperEnd, reader));
         }
         Matcher matcher = SYNTAX.matcher(text);
         try {
@@ -86,59 +74,12 @@ public record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int l
         throw createRefusal(parameterName);
     }
 
-    /** A token from before a loss of data has no position in a room that has returned since, and then excludes nothing. */
-    private static HistoryToken fromSyncToken(SyncToken token, boolean isUpperEnd, RoomReader reader) {
-        SyncRegistry registry = reader.services().registry();
-        Room room = reader.getRoom();
-        RoomProgress progress = registry.getProgress(token, reader.viewer().userId(), room);
-        ChangeLog.RoomVersion version = registry.getChangeLog().getVersion(room.getNumber(), progress.changeNumber());
-        int position = token.getPosition(room.getNumber(), registry.getChangeLog());
-        boolean awaitsReplay = progress.cursor() == null
-                ? EarlierJoins.hasReturnedJoin(room, reader.viewer().userId(), version, token)
-                : position == 0;
-        if (awaitsReplay) {
-            return UNBOUNDED;
-        }
-        return fromLogPosition(
-                isUpperEnd ? position : Math.min(position, findGapStart(progress.cursor(), version, reader)));
-    }
-
-    /**
-     * Returns the first position that the client may have passed while it was unreadable, if a rejoin or a lift has since
-     * revealed it; otherwise {@link Integer#MAX_VALUE}. The client reads from its sync token to fill a limited timeline.
-     */
-    private static int findGapStart(@Nullable RoomCursor cursor, ChangeLog.RoomVersion version, RoomReader reader) {
-        ReadAccess access = reader.access();
-        if (cursor == null) {
-            int resumePosition = access.isJoined() || access.getEndPosition() > version.length()
-                    ? EarlierJoins.findResumePosition(
-                            reader.getRoom(), reader.viewer().userId(), version)
-                    : 0;
-            return resumePosition == 0 ? Integer.MAX_VALUE : access.findFirstNonAncestor(resumePosition - 1);
-        }
-        int gapEndPosition = cursor.gapEndPosition();
-        if (gapEndPosition > reader.getRoom().getLength()) {
-            // A restore has lost the departure.
-            return 0;
-        }
-        int startPosition = gapEndPosition == RoomCursor.NONE || gapEndPosition == access.getEndPosition()
-                ? Integer.MAX_VALUE
-                : access.findFirstNonAncestor(gapEndPosition - 1);
-        Retractions retractions = reader.view().getRetractions();
-        int endIndex = Math.min(retractions.getCount(), cursor.retractionIndex() + RoomUpdate.MAX_PAGE_LENGTH);
-        return IntStream.range(cursor.retractionIndex(), endIndex)
-                .mapToObj(retractions::getRetraction)
-                .filter(cursor::hasPassedLiftedEvent)
-                .mapToInt(Retractions.Retraction::targetPosition)
-                .reduce(startPosition, Math::min);
-    }
-
     /**
      * Adapts the positions to the part of the log that this disk shares with the boot {@code bootId}. A bound beyond that
      * part moves outward, so that it excludes no event that it included.
      */
     private HistoryToken limitPositions(long bootId, boolean isUpperEnd, RoomReader reader) {
-        int sharedLength = reader.services().tokens().getBoots().getSharedLength(bootId, reader.getRoom());
+        int sharedLength = reader.services().tokenPositions().getSharedLength(bootId, reader.getRoom());
         return new HistoryToken(
                 anchor,
                 beforeAnchor,
@@ -194,7 +135,7 @@ public record HistoryToken(@Nullable EventId anchor, boolean beforeAnchor, int l
 
     /** Returns the text for a client. A token with a position also names the boot whose log that refers to. */
     public String formatToken(RoomReader reader) {
-        long bootId = reader.services().tokens().getBoots().getCurrentBoot().id();
+        long bootId = reader.services().tokenPositions().getBootId();
         return "h"
                 + (anchor == null
                         ? ""

@@ -6,10 +6,9 @@ import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
-import org.dunmore.weft.server.client.sync.ChunkCache;
 import org.jspecify.annotations.Nullable;
 
-/** Single rendered events, which all readers share. A backlog goes through {@link ChunkCache}. See journal/sync.md. */
+/** Single rendered events, which all readers share. A backlog goes through {@code ChunkCache}. See journal/sync.md. */
 public final class RenderCache {
     public static final int CHUNK_LENGTH = 256;
 

@@ -8,11 +8,6 @@ import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.client.common.WorkQueue;
 import org.dunmore.weft.server.client.levels.DeliveredLevels;
 import org.dunmore.weft.server.client.levels.MergedLevels;
-import org.dunmore.weft.server.client.sync.ChunkCache;
-import org.dunmore.weft.server.client.sync.PageSizes;
-import org.dunmore.weft.server.client.sync.RoomSummaries;
-import org.dunmore.weft.server.client.sync.SyncRegistry;
-import org.dunmore.weft.server.client.sync.SyncTokens;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
@@ -21,14 +16,10 @@ import org.jspecify.annotations.Nullable;
 public record TimelineServices(
         RoomRegistry rooms,
         ViewRegistry views,
-        SyncRegistry registry,
+
         UserDataSource userData,
         RenderCache renderCache,
-        RenderCache pageCache,
-        ChunkCache chunkCache,
-        PageSizes pageSizes,
-        RoomSummaries summaries,
-        SyncTokens tokens,
+        TokenPositions tokenPositions,
         MergedLevels mergedLevels,
         DeliveredLevels deliveredLevels,
         WorkQueue workQueue) {

@@ -78,7 +78,7 @@ final class MigrationScheduler {
                 scheduleCheck(room.getId(), MIN_INTERVAL_MILLIS);
             }
         });
-        context.rooms().addAppendListener(room -> {
+        context.feed().addStateListener(room -> {
             Integer checkedFrontier = checkedFrontiers.get(room.getId());
             if (checkedFrontier != null && checkedFrontier != room.getCurrentFrontier()) {
                 scheduleCheck(room.getId(), MIN_INTERVAL_MILLIS);

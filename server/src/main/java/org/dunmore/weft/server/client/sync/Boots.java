@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A disk that was copied in the middle of a boot knows that boot, and reuses its later positions. So each start
  * records the positions that it found, which show where the copy ended.
  */
-public final class Boots {
+final class Boots {
     private static final int KEY_BYTES = 32;
 
     private final KeyValueStore store;
     private final Boot currentBoot;
 
     /** {@code id} is random, {@code index} counts the starts on this disk, and {@code key} authenticates tokens. */
-    public record Boot(long id, int index, byte[] key) {}
+    record Boot(long id, int index, byte[] key) {}
 
     /** The lengths of a room's log and of its list of retractions. */
     private record Lengths(int eventCount, int retractionCount) {}
@@ -66,7 +66,7 @@ public final class Boots {
         }
     }
 
-    public Boot getCurrentBoot() {
+    Boot getCurrentBoot() {
         return currentBoot;
     }
 
@@ -81,7 +81,7 @@ public final class Boots {
     }
 
     /** Returns the length of the prefix of the room's log that is the same here as in the boot {@code bootId}. */
-    public int getSharedLength(long bootId, Room room) {
+    int getSharedLength(long bootId, Room room) {
         if (bootId == currentBoot.id) {
             return Integer.MAX_VALUE;
         }

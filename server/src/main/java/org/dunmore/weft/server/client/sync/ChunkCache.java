@@ -17,7 +17,7 @@ import org.dunmore.weft.server.http.ContentCoding;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of a backlog, rendered in one pass and kept only in compressed form. See journal/sync.md. */
-public final class ChunkCache {
+final class ChunkCache {
     /** Readers of one gap advance in turn, so this needs to hold only the distance between them. */
     private static final int CACHE_BYTES = 3 << 20;
 

@@ -11,14 +11,14 @@ import org.dunmore.weft.core.view.Memberships;
 import org.dunmore.weft.server.feed.ChangeLog;
 
 /** Finds what a client may hold of a room for which its token has no cursor. A join counts even if resolution dropped it. */
-public final class EarlierJoins {
+final class EarlierJoins {
     private EarlierJoins() {}
 
     /**
      * Returns whether a join of {@code userId} that the client may have been told of reached this disk after {@code version}.
      * The server had lost that join then, so the client may still list the room as joined, and may hold any of its events.
      */
-    public static boolean hasReturnedJoin(Room room, String userId, ChangeLog.RoomVersion version, SyncToken token) {
+    static boolean hasReturnedJoin(Room room, String userId, ChangeLog.RoomVersion version, SyncToken token) {
         StateGraph graph = room.getStateGraph();
         for (int index = graph.getCommittedEventCount() - 1;
                 token.replayTimestamp() > 0
@@ -38,7 +38,7 @@ public final class EarlierJoins {
      * Returns the position from which on the client may lack events since an earlier join ended, or 0 if {@code version} has no
      * join of {@code userId}.
      */
-    public static int findResumePosition(Room room, String userId, ChangeLog.RoomVersion version) {
+    static int findResumePosition(Room room, String userId, ChangeLog.RoomVersion version) {
         StateGraph graph = room.getStateGraph();
         StateEvent departure = version.length() == 0
                 ? null

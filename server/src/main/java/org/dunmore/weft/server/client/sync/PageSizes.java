@@ -8,7 +8,7 @@ import org.dunmore.weft.server.client.render.Viewer;
  * Adapts the size of a device's pages to the rate at which it reads a backlog. A fast client then needs few round trips,
  * and a slow client's other rooms never wait long behind a page. Sizes are those of the uncompressed events.
  */
-public final class PageSizes {
+final class PageSizes {
     /** About 1,500 messages, which take 5 s to send compressed at 256 kbit/s. */
     static final int MIN_BYTES = 512 << 10;
 

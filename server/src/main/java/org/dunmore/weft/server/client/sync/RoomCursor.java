@@ -14,8 +14,8 @@ import org.dunmore.weft.server.feed.ChangeLog;
  * @param gapEndPosition the end of the former member's readable range when a response omitted an event outside that
  *     range; or NONE
  */
-public record RoomCursor(int position, int retractionIndex, StateCursor state, int gapEndPosition) {
-    public static final int NONE = -1;
+record RoomCursor(int position, int retractionIndex, StateCursor state, int gapEndPosition) {
+    static final int NONE = -1;
 
     private static final int ALL_MEMBERS_FLAG = 1;
     private static final int GAP_FLAG = 2;
@@ -84,7 +84,7 @@ public record RoomCursor(int position, int retractionIndex, StateCursor state, i
     }
 
     /** Returns whether {@code retraction} is a lift that reveals an event below this cursor. */
-    public boolean hasPassedLiftedEvent(Retractions.Retraction retraction) {
+    boolean hasPassedLiftedEvent(Retractions.Retraction retraction) {
         // A cursor beyond the cause has read this entry before, and reads the list again after a rejoin.
         return retraction.kind() != Retractions.Kind.REDACTION
                 && retraction.targetPosition() < position

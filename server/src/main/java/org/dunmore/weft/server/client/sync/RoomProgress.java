@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param streamPosition the position up to which it has the room's account data and receipts
  * @param cursor null if the client does not list the room as joined
  */
-public record RoomProgress(
+record RoomProgress(
         long changeNumber, long streamPosition, @Nullable RoomCursor cursor) {
     static RoomProgress read(ByteReader reader) {
         return new RoomProgress(

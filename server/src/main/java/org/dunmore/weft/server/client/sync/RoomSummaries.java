@@ -15,7 +15,7 @@ import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.Viewer;
 
 /** The member counts and heroes of each room's current state, for clients that load members lazily. */
-public final class RoomSummaries {
+final class RoomSummaries {
     private static final int HERO_COUNT = 5;
 
     private final Int2ObjectMap<Summary> summariesByRoomNumber = new Int2ObjectOpenHashMap<>();

@@ -22,21 +22,21 @@ import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
-import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.unread.UnreadCount;
 import org.jspecify.annotations.Nullable;
 
 /** The section of one joined or left room in a sync response, and the cursor that follows it. */
-public final class RoomUpdate {
+final class RoomUpdate {
     /** Bounds a page of events that the client is not shown. */
-    public static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
+    static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
 
     /** A page with less space left does not try to take a whole chunk. */
     static final int TYPICAL_CHUNK_BYTES = 96 << 10;
 
     private static final int RETRACTION_BYTES = 320;
 
+    private final SyncServices services;
     private final RoomReader reader;
     private final SyncOptions options;
     private final Room room;
@@ -77,19 +77,19 @@ public final class RoomUpdate {
     /** The size of the events that were read for the page but are not in it. */
     private int omittedByteCount;
 
-    RoomUpdate(RoomReader reader, SyncOptions options, int heldEndPosition) {
+    RoomUpdate(SyncServices services, RoomReader reader, SyncOptions options, int heldEndPosition) {
+        this.services = services;
         this.reader = reader;
         this.options = options;
         this.heldEndPosition = heldEndPosition;
         room = reader.getRoom();
-        syncRoom = reader.services().registry().getRoom(room.getNumber());
-        state = new StateUpdate(reader, options, heldEndPosition > 0);
+        syncRoom = services.registry().getRoom(room.getNumber());
+        state = new StateUpdate(services, reader, options, heldEndPosition > 0);
     }
 
     /** Reads the window below {@code endPosition} of a room that is new to the client. The order must be indexed, and no lift pending. */
     void readWindow(int endPosition) {
-        int retractionCount =
-                reader.services().registry().searchRetractions(syncRoom).getCount();
+        int retractionCount = services.registry().searchRetractions(syncRoom).getCount();
         addWindow(new RoomCursor(0, retractionCount, RoomCursor.StateCursor.EMPTY), endPosition);
     }
 
@@ -262,9 +262,10 @@ public final class RoomUpdate {
 
     /** Renders up to {@code maxBytes} of the next page in the background, while the client reads this one. */
     void prefetchNextPage(int maxBytes) {
-        TimelineServices services = reader.services();
+
         services.chunkCache()
-                .prefetchChunks(services.workQueue(), reader.view(), options.coding(), cursor.position(), maxBytes);
+                .prefetchChunks(
+                        services.timeline().workQueue(), reader.view(), options.coding(), cursor.position(), maxBytes);
     }
 
     boolean hasChunks() {
@@ -336,7 +337,7 @@ public final class RoomUpdate {
             replaceUnreadableRedaction(position, heldEndPosition);
             return;
         }
-        RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
+        RenderedEvent event = reader.readEvent(services.pageCache(), position);
         if (event != null) {
             if (options.showsInTimeline(room.getId(), event)) {
                 timeline.add(event);
@@ -380,7 +381,7 @@ public final class RoomUpdate {
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
     private boolean addWholeChunk(int position, int maxBytes) {
         WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks()
-                ? reader.services().chunkCache().findChunk(reader.view(), options.coding(), position)
+                ? services.chunkCache().findChunk(reader.view(), options.coding(), position)
                 : null;
         // An event of the viewer may need a transaction ID.
         if (chunk == null
@@ -414,7 +415,7 @@ public final class RoomUpdate {
      * @param addsLiftedEvents whether the timeline gets the events that a lift made visible, or is only limited
      */
     private int readRetractions(RoomCursor since, int maxBytes, boolean addsLiftedEvents) {
-        Retractions retractions = reader.services().registry().searchRetractions(syncRoom);
+        Retractions retractions = services.registry().searchRetractions(syncRoom);
         int endIndex = Math.min(retractions.getCount(), since.retractionIndex() + MAX_PAGE_LENGTH);
         int index = since.retractionIndex();
         for (int usedBytes = 0; index < endIndex && usedBytes <= maxBytes; index++) {
@@ -440,7 +441,7 @@ public final class RoomUpdate {
 
     /** Adds an event that the cursor passed while it was void, and returns the number of bytes that were read. */
     private int addLiftedEvent(int position) {
-        RenderedEvent event = reader.readEvent(reader.services().pageCache(), position);
+        RenderedEvent event = reader.readEvent(services.pageCache(), position);
         if (event != null) {
             unreadChanged = true;
             if (options.showsInTimeline(room.getId(), event)) {
@@ -477,7 +478,7 @@ public final class RoomUpdate {
             if (reader.access().isJoined()
                     && (since.frontier() != room.getCurrentFrontier()
                             || (reader.view().getDeclineCount() > 0 && (isWindow || !stateRows.isEmpty())))) {
-                RoomSummaries.Summary newSummary = reader.services().summaries().getSummary(reader.view());
+                RoomSummaries.Summary newSummary = services.summaries().getSummary(reader.view());
                 state.addMembers(() -> newSummary.getHeroes(reader.viewer()), endPosition);
                 summary = newSummary;
             }

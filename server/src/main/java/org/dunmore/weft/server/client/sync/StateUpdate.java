@@ -60,6 +60,7 @@ final class StateUpdate {
             "m.room.canonical_alias",
             "m.room.encryption");
 
+    private final SyncServices services;
     private final RoomReader reader;
     private final SyncOptions options;
     private final Room room;
@@ -80,8 +81,9 @@ final class StateUpdate {
     private boolean hasAllMembers;
     private @Nullable List<StateEvent> essentialEvents;
 
-    StateUpdate(RoomReader reader, SyncOptions options, boolean holdsUnknownState) {
+    StateUpdate(SyncServices services, RoomReader reader, SyncOptions options, boolean holdsUnknownState) {
         this.holdsUnknownState = holdsUnknownState;
+        this.services = services;
         this.reader = reader;
         this.options = options;
         room = reader.getRoom();
@@ -188,7 +190,7 @@ final class StateUpdate {
             addRange(startPosition, endPosition, StateCategory.values());
         }
         if (cursor.correctionPosition() != RoomCursor.NONE) {
-            ChunkCache chunkCache = reader.services().chunkCache();
+            ChunkCache chunkCache = services.chunkCache();
             for (StateRow row : chunkCache.findStateRows(
                     reader.view(), options.coding(), cursor.correctionPosition(), endPosition)) {
                 StateEvent winner = target.get(row.type(), row.stateKey());

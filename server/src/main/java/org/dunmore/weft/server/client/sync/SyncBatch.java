@@ -19,7 +19,6 @@ import org.dunmore.weft.server.client.common.WorkQueue;
 import org.dunmore.weft.server.client.render.EventRenderer;
 import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.RoomReader;
-import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.render.Viewer;
 import org.dunmore.weft.server.feed.ChangeLog;
 import org.dunmore.weft.server.http.Response;
@@ -41,7 +40,7 @@ final class SyncBatch {
 
     private static final Comparator<PlannedRoom> BACKLOG_ORDER = Comparator.comparingInt(PlannedRoom::backlog);
 
-    private final TimelineServices services;
+    private final SyncServices services;
     private final SyncExtension extension;
     private final SyncRegistry registry;
     private final Viewer viewer;
@@ -74,7 +73,7 @@ final class SyncBatch {
 
     /** With {@code skipsBacklogs}, no long backlog advances. */
     SyncBatch(
-            TimelineServices services,
+            SyncServices services,
             SyncExtension extension,
             Viewer viewer,
             SyncUser user,
@@ -97,13 +96,15 @@ final class SyncBatch {
         checkedRoomCount = since.checkedRoomCount();
         registry.updateMemberships(user);
         changeNumber = registry.getChangeLog().issueNumber();
-        streamPosition = services.userData().getStreamPosition();
+        streamPosition = services.timeline().userData().getStreamPosition();
         unplannedRoomNumbers =
                 registry.listChangedRooms(user, since, resendsState).iterator();
         response = new SyncResponse(new InviteUpdates(since.invites()));
         if (user.streamPosition > since.streamPosition()) {
             response.accountData = options.accountData()
-                    .selectByType(services.userData().getAccountData(viewer.userId(), null, since.streamPosition()));
+                    .selectByType(services.timeline()
+                            .userData()
+                            .getAccountData(viewer.userId(), null, since.streamPosition()));
         }
     }
 
@@ -223,7 +224,7 @@ final class SyncBatch {
         }
         ReadAccess access = planned.room.view().getAccess(viewer.userId());
         RoomReader reader = new RoomReader(
-                services,
+                services.timeline(),
                 viewer,
                 planned.room.view(),
                 planned.progress.isInitial() ? access : access.extendToLogPrefix());
@@ -277,8 +278,8 @@ final class SyncBatch {
     /** A client that followed the room before has kept its events and state, so it skips ahead from where it stopped. */
     private void startWindow(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version, int endPosition) {
         int resumePosition = EarlierJoins.findResumePosition(reader.getRoom(), viewer.userId(), version);
-        RoomUpdate update =
-                new RoomUpdate(reader, options, resumePosition == 0 ? 0 : getHeldEndPosition(version.length()));
+        RoomUpdate update = new RoomUpdate(
+                services, reader, options, resumePosition == 0 ? 0 : getHeldEndPosition(version.length()));
         RoomCursor cursor = new RoomCursor(Math.min(resumePosition, endPosition), 0, RoomCursor.StateCursor.EMPTY);
         if (resumePosition == 0) {
             update.readWindow(endPosition);
@@ -306,7 +307,7 @@ final class SyncBatch {
     private void continueRoom(PlannedRoom planned, RoomReader reader, RoomCursor cursor) {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
-        RoomUpdate update = new RoomUpdate(reader, options, getHeldEndPosition(0));
+        RoomUpdate update = new RoomUpdate(services, reader, options, getHeldEndPosition(0));
         if (freeBytes <= 0) {
             deferRoom(planned);
         } else if (reader.access().getEndPosition() - cursor.position() <= options.maxBacklog()) {
@@ -337,7 +338,7 @@ final class SyncBatch {
                     room.getNumber(),
                     new RoomProgress(
                             planned.progress.changeNumber(),
-                            services.userData().getStreamPosition(),
+                            services.timeline().userData().getStreamPosition(),
                             update.getCursor()));
         } else {
             completeRoom(room, update.getCursor());
@@ -355,7 +356,9 @@ final class SyncBatch {
             pendingRooms.put(
                     room.getNumber(),
                     new RoomProgress(
-                            changeLog.issueNumber(), services.userData().getStreamPosition(), cursor));
+                            changeLog.issueNumber(),
+                            services.timeline().userData().getStreamPosition(),
+                            cursor));
         }
     }
 
@@ -377,8 +380,8 @@ final class SyncBatch {
         for (Room room : user.invitedRooms) {
             if (reportsInvitesOf(room.getId())
                     && !room.isMemberHidden(viewer.userId())
-                    && !services.userData().isInviteDeclined(viewer.userId(), room)) {
-                response.invites.addLocalInvite(services.openReader(viewer, room));
+                    && !services.timeline().userData().isInviteDeclined(viewer.userId(), room)) {
+                response.invites.addLocalInvite(services.timeline().openReader(viewer, room));
             }
         }
         for (RoomGateway.RemoteInvite invite : registry.getRemoteInvites(user)) {
@@ -422,14 +425,14 @@ final class SyncBatch {
 
     /** Returns false for a room that is filtered out, or that is or will be in another section. */
     private boolean reportsInvitesOf(RoomId roomId) {
-        Room room = services.rooms().findRoom(roomId);
+        Room room = services.timeline().rooms().findRoom(roomId);
         return options.room().acceptsRoom(roomId)
                 && !timelineRoomIds.contains(roomId)
                 && (room == null || room.getCurrentState().getMembership(viewer.userId()) != Membership.JOIN);
     }
 
     private void closeRoom(RoomId roomId) {
-        Room room = services.rooms().findRoom(roomId);
+        Room room = services.timeline().rooms().findRoom(roomId);
         StateEvent member = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, viewer.userId());
         response.closedRooms.put(
                 roomId,
@@ -437,7 +440,7 @@ final class SyncBatch {
                                 && member != null
                                 && (member.getMembership() == Membership.LEAVE
                                         || member.getMembership() == Membership.BAN)
-                        ? services.openReader(viewer, room).readStateEvent(member.getPosition())
+                        ? services.timeline().openReader(viewer, room).readStateEvent(member.getPosition())
                         : EventRenderer.renderLeave(
                                 viewer.userId(),
                                 roomId + viewer.userId() + since.invites().get(roomId),

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.server.client.render.RenderCache;
-import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.render.Viewer;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -35,14 +34,14 @@ final class SyncEndpoint {
 
     private static final List<String> PRESENCE_STATES = List.of("offline", "online", "unavailable");
 
-    private final TimelineServices services;
+    private final SyncServices services;
     private final Cache<SyncOptions.Parameters, SyncOptions> optionsCache = SyncOptions.createCache();
     private final ResponseBatcher batcher;
     private final TimeSource time;
     private SyncExtension extension = (_, _) -> new SyncExtension.Update("", new byte[0], false);
     private long unfinishedBytes;
 
-    SyncEndpoint(TimelineServices services, ResponseBatcher batcher, TimeSource time) {
+    SyncEndpoint(SyncServices services, ResponseBatcher batcher, TimeSource time) {
         this.batcher = batcher;
         this.time = time;
         this.services = services;
@@ -53,7 +52,7 @@ final class SyncEndpoint {
     }
 
     CompletableFuture<Response> getSync(Request request) {
-        Viewer viewer = services.userData().authenticateRequest(request);
+        Viewer viewer = services.timeline().userData().authenticateRequest(request);
         String presence = request.findQueryParameter("set_presence");
         if (presence != null && !PRESENCE_STATES.contains(presence)) {
             throw MatrixException.createInvalidParameterError(
@@ -64,8 +63,8 @@ final class SyncEndpoint {
             throw MatrixException.createLimitExceededError(
                     "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
         }
-        SyncOptions.Parsed parsed =
-                SyncOptions.parseRequest(request, viewer, services.userData(), user.lastOptions, optionsCache);
+        SyncOptions.Parsed parsed = SyncOptions.parseRequest(
+                request, viewer, services.timeline().userData(), user.lastOptions, optionsCache);
         user.lastOptions = parsed.retainedBytes() <= MAX_CACHED_OPTIONS_BYTES ? parsed : null;
         SyncToken token = getToken(request, viewer, user);
         request.addRetainedBytes(parsed.retainedBytes() + token.estimateRetainedBytes());
@@ -78,7 +77,9 @@ final class SyncEndpoint {
                 token,
                 token.equals(SyncToken.INITIAL) ? null : SyncExtension.getCursor(request.getQueryParameter("since")),
                 request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
-        services.deliveredLevels().recordSyncRequest(viewer.tokenHash(), request.findQueryParameter("since"));
+        services.timeline()
+                .deliveredLevels()
+                .recordSyncRequest(viewer.tokenHash(), request.findQueryParameter("since"));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
         poll.scheduleCheck();
@@ -180,7 +181,7 @@ final class SyncEndpoint {
                     return;
                 }
             }
-            services.workQueue().addLiveTask(viewer.userId(), this);
+            services.timeline().workQueue().addLiveTask(viewer.userId(), this);
         }
 
         @Override
@@ -189,7 +190,7 @@ final class SyncEndpoint {
             released = false;
             if (waitsForBatch) {
                 batcher.addCheck(batchedCheck, previousResponseMillis);
-            } else if (bulkTask == null || services.workQueue().isBulkDelayed()) {
+            } else if (bulkTask == null || services.timeline().workQueue().isBulkDelayed()) {
                 tryResponding(false);
             }
         }
@@ -200,7 +201,7 @@ final class SyncEndpoint {
                     bulkTask = null;
                     tryResponding(true);
                 };
-                services.workQueue().addBulkTask(viewer.userId(), bulkTask);
+                services.timeline().workQueue().addBulkTask(viewer.userId(), bulkTask);
             }
         }
 
@@ -212,7 +213,7 @@ final class SyncEndpoint {
             }
             try {
                 // The access token may have been revoked during the wait.
-                services.userData().requireValidToken(viewer);
+                services.timeline().userData().requireValidToken(viewer);
                 SyncBatch batch = unfinishedBatch;
                 if (batch == null) {
                     user.removeWaiter(this);
@@ -237,7 +238,7 @@ final class SyncEndpoint {
             if (isBulkTurn) {
                 queueBulkTask();
             } else {
-                services.workQueue().addLiveTask(viewer.userId(), () -> {
+                services.timeline().workQueue().addLiveTask(viewer.userId(), () -> {
                     if (unfinishedBatch != null) {
                         tryResponding(false);
                     }
@@ -258,10 +259,10 @@ final class SyncEndpoint {
                 releaseBatch();
                 user.pollCount--;
                 batcher.removeCheck(batchedCheck);
-                services.workQueue().removeLiveTask(viewer.userId(), this);
+                services.timeline().workQueue().removeLiveTask(viewer.userId(), this);
                 user.removeWaiter(this);
                 if (bulkTask != null) {
-                    services.workQueue().removeBulkTask(viewer.userId(), bulkTask);
+                    services.timeline().workQueue().removeBulkTask(viewer.userId(), bulkTask);
                 }
             }
         }

@@ -35,7 +35,7 @@ import org.dunmore.weft.server.feed.ChangeLog;
 import org.jspecify.annotations.Nullable;
 
 /** The users and rooms that /sync has served since the start. It routes each change to the requests that wait for it. */
-public final class SyncRegistry {
+final class SyncRegistry {
     /** The delay of a membership update in a catch-up, which would otherwise resolve the state after each pack. */
     private static final int CATCH_UP_UPDATE_MILLIS = 200;
 
@@ -61,7 +61,7 @@ public final class SyncRegistry {
         this.views = views;
         this.userData = userData;
         this.workQueue = workQueue;
-        changeLog = new ChangeLog(context.store(), context.rooms());
+        changeLog = context.feed().getChangeLog();
         userRooms = new UserRooms(context.store());
         deletedMemberships = new DeletedMemberships(context.store());
         context.gateway()
@@ -69,7 +69,7 @@ public final class SyncRegistry {
                 .addListener(Table.USER_ROOMS, key -> handleMembershipChange(userRooms.handleReturnedRow(key)));
         MessageIndex.recordUpgradeLengths(context.store(), context.rooms());
         memberships = new MembershipIndex(context.rooms(), this::handleMembershipChange);
-        context.rooms().addAppendListener(this::handleAppend);
+        context.feed().addLiveListener(this::handleAppend);
         context.rooms().addDeletionListener(this::removeRoom);
         context.rooms().addRestrictionListener(room -> {
             if (room.replacesDeletedCopy()) {
@@ -88,7 +88,7 @@ public final class SyncRegistry {
         context.gateway().addInviteListener(this::handleMembershipChange);
     }
 
-    public ChangeLog getChangeLog() {
+    ChangeLog getChangeLog() {
         return changeLog;
     }
 
@@ -188,7 +188,7 @@ public final class SyncRegistry {
     }
 
     /** Returns how far the client of {@code userId} with {@code token} has read {@code room}. */
-    public RoomProgress getProgress(SyncToken token, String userId, Room room) {
+    RoomProgress getProgress(SyncToken token, String userId, Room room) {
         RoomProgress pending = token.pendingRooms().get(room.getNumber());
         if (pending != null) {
             return pending;
@@ -271,6 +271,10 @@ public final class SyncRegistry {
 
     private void recordChange(Room room, int retractionCount) {
         changeLog.recordChange(room, retractionCount);
+        wakeSubscribers(room);
+    }
+
+    private void wakeSubscribers(Room room) {
         SyncRoom syncRoom = roomsByNumber.get(room.getNumber());
         if (syncRoom != null) {
             syncRoom.subscribers().forEach(SyncUser::wakeWaiters);
@@ -279,7 +283,7 @@ public final class SyncRegistry {
 
     /** Wakes the room's members, and later the users whose membership the new events changed. */
     private void handleAppend(Room room) {
-        handleRoomChange(room);
+        wakeSubscribers(room);
         if (memberships.isStale() && !membershipUpdateQueued && !usersById.isEmpty()) {
             membershipUpdateQueued = true;
             Runnable update = () -> {

@@ -18,7 +18,7 @@ import org.dunmore.weft.server.feed.ChangeLog;
  * @param checkedRoomCount {@link #ALL_ROOMS_KNOWN}, unless the server has once lost the record of what this client lists.
  *     Then the number of the {@link UserRooms} for which the client has since been told the user's membership
  */
-public record SyncToken(
+record SyncToken(
         Kind kind,
         long changeNumber,
         long streamPosition,
@@ -47,14 +47,14 @@ public record SyncToken(
         CURSOR_LIST
     }
 
-    public SyncToken {
+    SyncToken {
         // A waiting request holds its token, and these copies are a fraction of the size of hash maps.
         pendingRooms = Map.copyOf(pendingRooms);
         invites = Map.copyOf(invites);
     }
 
     /** Returns the client's position in a room; for one that it does not follow, the length of the log at that time. */
-    public int getPosition(int roomNumber, ChangeLog changeLog) {
+    int getPosition(int roomNumber, ChangeLog changeLog) {
         RoomProgress pending = pendingRooms.get(roomNumber);
         RoomCursor cursor = pending == null ? null : pending.cursor();
         long number = pending == null || pending.isInitial() ? changeNumber : pending.changeNumber();
@@ -64,7 +64,7 @@ public record SyncToken(
     }
 
     /** Returns whether the positions may be lower than those at which the token was issued. */
-    public boolean hasLoweredPositions() {
+    boolean hasLoweredPositions() {
         return kind == Kind.ROLLED_BACK || (kind == Kind.CURSOR_LIST && replayTimestamp > 0);
     }
 

@@ -17,7 +17,7 @@ import org.dunmore.weft.server.client.render.Viewer;
 import org.dunmore.weft.server.http.MatrixException;
 
 /** Encodes and authenticates sync tokens. */
-public final class SyncTokens {
+final class SyncTokens {
     private static final char PREFIX = 't';
 
     /** The prefix of {@link SyncToken.Kind#CURSOR_LIST}. Clients keep their token across an upgrade of the server. */
@@ -36,11 +36,11 @@ public final class SyncTokens {
         mac = createMac(boots.getCurrentBoot().key());
     }
 
-    public Boots getBoots() {
+    Boots getBoots() {
         return boots;
     }
 
-    public static boolean hasTokenPrefix(String text) {
+    static boolean hasTokenPrefix(String text) {
         return !text.isEmpty() && (text.charAt(0) == PREFIX || text.charAt(0) == CURSOR_LIST_PREFIX);
     }
 
@@ -71,7 +71,7 @@ public final class SyncTokens {
     }
 
     /** Parses the value of the query parameter {@code parameterName}. */
-    public SyncToken parseToken(String text, Viewer viewer, String parameterName) {
+    SyncToken parseToken(String text, Viewer viewer, String parameterName) {
         try {
             if (hasTokenPrefix(text)) {
                 return decodeToken(

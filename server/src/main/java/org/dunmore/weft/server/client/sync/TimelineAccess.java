@@ -20,9 +20,11 @@ public final class TimelineAccess {
     /** Beyond this many events, the user's last message is not found, and the unread range starts earlier. */
     private static final int MAX_SCANNED_EVENTS = 2048;
 
+    private final SyncRegistry registry;
     private final RoomReader reader;
 
-    TimelineAccess(RoomReader reader) {
+    TimelineAccess(SyncRegistry registry, RoomReader reader) {
+        this.registry = registry;
         this.reader = reader;
     }
 
@@ -54,8 +56,7 @@ public final class TimelineAccess {
     /** Returns the position of the user's last message of the main timeline above {@code readPosition}, or else {@code readPosition}. */
     private int findLastOwnMessage(int readPosition) {
         Room room = reader.getRoom();
-        MessageIndex messages =
-                reader.services().registry().getRoom(room.getNumber()).messages();
+        MessageIndex messages = registry.getRoom(room.getNumber()).messages();
         int minPosition = Math.max(readPosition + 1, room.getLength() - MAX_SCANNED_EVENTS);
         for (int position = room.getLength() - 1; position >= minPosition; position--) {
             StoredEvent event = room.getEvent(position);

@@ -41,6 +41,7 @@ public final class TimelineApi {
     private static final int PAGE_CACHE_MILLIS = 250;
 
     private final TimelineServices services;
+    private final SyncRegistry registry;
     private final SyncEndpoint sync;
     private final SearchEndpoint search;
 
@@ -49,29 +50,35 @@ public final class TimelineApi {
         ViewRegistry views = new ViewRegistry(context.store(), rooms);
         WorkQueue workQueue =
                 new WorkQueue(context.eventLoop(), context.commitGate(), context.gateway()::getCatchUpState);
-        SyncRegistry registry = new SyncRegistry(context, views, userData, workQueue);
+        registry = new SyncRegistry(context, views, userData, workQueue);
         Boots boots = new Boots(
                 context.store(), rooms, registry.getChangeLog().getStartNumber(), userData.getStreamPosition());
+        SyncTokens tokens = new SyncTokens(boots, new TokenSections(context.store()));
         services = new TimelineServices(
                 rooms,
                 views,
-                registry,
                 userData,
                 new RenderCache(RenderCache.HISTORY_BYTES, _ -> {}),
-                new RenderCache(RenderCache.PAGE_BYTES, cache -> {
-                    var _ = context.eventLoop().schedule(cache::clear, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
-                }),
-                new ChunkCache(),
-                new PageSizes(context.time()),
-                new RoomSummaries(),
-                new SyncTokens(boots, new TokenSections(context.store())),
+                new SyncPositions(registry, tokens),
                 new MergedLevels(context.store(), context.commitGate()),
                 new DeliveredLevels(),
                 workQueue);
+        RenderCache pageCache = new RenderCache(RenderCache.PAGE_BYTES, cache -> {
+            var _ = context.eventLoop().schedule(cache::clear, PAGE_CACHE_MILLIS, TimeUnit.MILLISECONDS);
+        });
+        SyncServices syncServices = new SyncServices(
+                services,
+                registry,
+                pageCache,
+                new ChunkCache(),
+                new PageSizes(context.time()),
+                new RoomSummaries(),
+                tokens);
         ResponseBatcher batcher = new ResponseBatcher(context.eventLoop(), context.pollInterval(), context.time());
-        rooms.addAppendListener(
-                room -> batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
-        sync = new SyncEndpoint(services, batcher, context.time());
+        context.feed()
+                .addLiveListener(room ->
+                        batcher.recordEvent(room.getEvent(room.getLength() - 1).getTimestamp()));
+        sync = new SyncEndpoint(syncServices, batcher, context.time());
 
         AutoSealer.startPolling(context, services.views());
         RevocationRepairer.startRepairs(context, views);
@@ -98,7 +105,7 @@ public final class TimelineApi {
 
     /** Call it after each change of the account data of {@code userId}, for {@code roomId} or global. */
     public void handleAccountData(String userId, @Nullable RoomId roomId) {
-        services.registry().handleAccountData(userId, roomId);
+        registry.handleAccountData(userId, roomId);
     }
 
     public void setSyncExtension(SyncExtension extension) {
@@ -107,17 +114,17 @@ public final class TimelineApi {
 
     /** Makes the waiting sync requests of {@code userId} ask the {@link SyncExtension} again. */
     public void wakeUser(String userId) {
-        services.registry().wakeUser(userId);
+        registry.wakeUser(userId);
     }
 
     /** Makes the waiting sync requests of the members of {@code room} read it again. */
     public void wakeMembers(Room room) {
-        services.registry().handleRoomChange(room);
+        registry.handleRoomChange(room);
     }
 
     /** Call it after each new receipt in {@code room}. */
     public void handleReceipt(Room room) {
-        services.registry().handleRoomChange(room);
+        registry.handleRoomChange(room);
     }
 
     /** Throws the {@code MatrixException} with which /sync would refuse {@code filter}. */
@@ -127,14 +134,16 @@ public final class TimelineApi {
 
     /** Returns the requesting device's view of the room in the path of {@code request}. */
     public TimelineAccess openAccess(Request request) {
-        return new TimelineAccess(services.openReader(request));
+        return new TimelineAccess(registry, services.openReader(request));
     }
 
     /** Like {@link #openAccess}, but waits until events can be rendered with their aggregations. */
     public CompletableFuture<Response> renderEvents(Request request, Function<TimelineAccess, Response> renderer) {
         return new HistoryEndpoints(services)
                 .renderWithRelations(
-                        request, services.openReader(request), reader -> renderer.apply(new TimelineAccess(reader)));
+                        request,
+                        services.openReader(request),
+                        reader -> renderer.apply(new TimelineAccess(registry, reader)));
     }
 
     /** Returns the writer of power levels that knows which levels these endpoints have served. */

@@ -45,7 +45,7 @@ final class ReceiptImporter {
             context.store().put(createKey(Table.UNAPPLIED_RECEIPTS, room, subject), new byte[0]);
             queueSubject(room.getNumber(), subject, 0);
         });
-        context.rooms().addAppendListener(room -> {
+        context.feed().addBatchListener(room -> {
             Set<String> subjects = waitingSubjects.remove(room.getNumber());
             if (subjects != null) {
                 subjects.forEach(subject -> queueSubject(room.getNumber(), subject, RECHECK_DELAY_MILLIS));
