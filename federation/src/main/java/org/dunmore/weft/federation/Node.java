@@ -1,5 +1,8 @@
 package org.dunmore.weft.federation;
 
+import org.dunmore.weft.federation.report.ReportExchange;
+import org.dunmore.weft.federation.report.UserDirectory;
+import org.dunmore.weft.federation.wire.ReportMessage;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -120,6 +123,7 @@ public final class Node implements Protocol, RoomGateway {
     private final LogHost logHost;
     private final ServerLog serverLog;
     private final Mailbox mailbox;
+    private final ReportExchange reports;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
 
@@ -180,6 +184,7 @@ public final class Node implements Protocol, RoomGateway {
         logHost = new LogHost(context, peers::isStorageAvailable);
         serverLog = new ServerLog(context, peers, replicator, recovery);
         mailbox = new Mailbox(context, peers, serverLog, recovery);
+        reports = new ReportExchange(context, peers);
         SalvageImporter.startImport(context, replicator, recovery, peers::isStorageAvailable, serverLog);
         RoomSweeper.startSweeping(context, peers::isStorageAvailable);
         peers.publishDescriptor();
@@ -232,6 +237,15 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public ReceiptGate getReceipts() {
         return receipts;
+    }
+
+    public ReportExchange getReports() {
+        return reports;
+    }
+
+    @Override
+    public UserDirectory getUserDirectory() {
+        return reports.getUserDirectory();
     }
 
     public LogHost getLogHost() {
@@ -306,7 +320,11 @@ public final class Node implements Protocol, RoomGateway {
 
     /** Returns false once this server has learned that its own key is revoked or replaced, so that peers refuse it. */
     public boolean isOwnKeyCurrent() {
-        return peers.getDirectory().isCurrent(context.identity().certificate());
+        return isKeyCurrent(context.identity().certificate());
+    }
+
+    public boolean isKeyCurrent(ServerCertificate certificate) {
+        return peers.getDirectory().isCurrent(certificate);
     }
 
     /** Returns the servers, possibly including this one, whose key two processes have recently used. */
@@ -542,12 +560,14 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onHello(Connection connection) {
             mailbox.handleHello(connection);
+reports.handlePeerChanged();
         }
 
         @Override
         public void onDisconnected(Connection connection) {
             mailbox.handleDisconnected(connection);
             relays.handleDisconnected(connection);
+reports.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
             serverLog.handleDisconnected(connection);
             if (media != null) {
@@ -559,6 +579,7 @@ public final class Node implements Protocol, RoomGateway {
         public void onPeerChanged(Peer peer) {
             recovery.handlePeerChanged(peer);
             serverLog.handlePeerChanged();
+reports.handlePeerChanged();
             replicator.handlePeerChanged(peer);
             invites.handlePeerChanged(peer);
             mailbox.handlePeerChanged(peer);
@@ -602,6 +623,9 @@ public final class Node implements Protocol, RoomGateway {
                 case Message.Mailbox(MailboxMessage body) -> {
                     return mailbox.handleMessage(connection, body);
                 }
+case Message.Reports(ReportMessage body) -> {
+return reports.handleMessage(connection, body);
+}
                 case Response response -> requests.handleResponse(connection, response);
                 case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation;
 
+import org.dunmore.weft.federation.wire.ReportMessage;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.compression.BatchCodec;
@@ -36,6 +37,7 @@ public interface Protocol {
             LinkMessage.FEATURE,
             ReceiptMessage.FEATURE,
             MediaMessage.PathQuery.FEATURE,
+            ReportMessage.FEATURE,
             ProofListRequest.FEATURE,
             InviteRedaction.FEATURE,
             Message.RoomDigests.FEATURE,

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation;
 
+import org.dunmore.weft.federation.report.UserDirectory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,8 @@ public interface RoomGateway {
     default void syncBeforeResponse() {}
 
     ReceiptGate getReceipts();
+
+    UserDirectory getUserDirectory();
 
     /** Returns the store through which replicated tables must be written. */
     ReplicatedStore getReplicatedStore();

@@ -207,6 +207,10 @@ public enum Table {
     MAILBOX_RECEIPTS(0xF2),
     MAILBOX_APPLIED(0xF3),
 
+    // Reports of all servers: 0xF8-0xFB
+    REPORTS(0xF8),
+    LAST_CONTACTS(0xF9),
+
     // Disk repair: 0x98-0x9F
     DAMAGE_REPORTS(0x98, Kind.PRIMARY),
     /** A rebuild carries these rows over with the events of the rooms. */

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import org.dunmore.weft.federation.wire.ReportMessage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.Comparator;
@@ -39,12 +40,6 @@ final class DirectoryLinks {
     private static final long SEED_FALLBACK_INTERVAL_MILLIS = 300_000;
 
     private static final long METERED_SEED_FALLBACK_INTERVAL_MILLIS = 3_600_000;
-
-    /** Lower values rank higher. */
-    private static final Comparator<Peer> RANK_ORDER = Comparator.comparing(
-                    (Peer peer) -> peer.getAddresses().isEmpty())
-            .thenComparing(Peer::isMetered)
-            .thenComparingLong(Peer::getNameHash);
 
     private final Scheduler scheduler;
     private final boolean metered;
@@ -118,8 +113,12 @@ final class DirectoryLinks {
         long linkCount = connections.stream()
                 .filter(connection -> ranksAboveSelf(connection.getPeer()))
                 .count();
+        boolean hasEnoughLinks = linkCount >= (metered ? METERED_LINK_COUNT : LINK_COUNT);
+        // Earlier releases pass no reports on.
+        boolean hasReportLink = connections.stream().anyMatch(connection -> ranksAboveSelf(connection.getPeer())
+                && (connection.getPeer().reporting || !connection.lacksFeature(ReportMessage.FEATURE)));
         // A server without an address stays connected to its home relays and to a seed.
-        if (linkCount >= (metered ? METERED_LINK_COUNT : LINK_COUNT)
+        if ((hasEnoughLinks && hasReportLink)
                 || self.getAddresses().isEmpty()) {
             target = null;
             return;
@@ -135,7 +134,7 @@ final class DirectoryLinks {
             }
         }
         if (target == null && now >= firstDialMillis && handshakes.getAvailableMillis(now) <= now) {
-            target = findCandidate(now);
+            target = findCandidate(now, hasEnoughLinks);
             targetSinceMillis = now;
         }
         if (target != null && !(target.isOverWan() && uplink.isHealing(now))) {
@@ -145,9 +144,9 @@ final class DirectoryLinks {
     }
 
     /** Each server has its own order, so the links form a shallow tree without a hub. */
-    private @Nullable Peer findCandidate(long now) {
+    private @Nullable Peer findCandidate(long now, boolean mustReport) {
         return directory.getPeers().stream()
-                .filter(peer -> !peer.isConnected() && ranksAboveSelf(peer))
+                .filter(peer -> (peer.reporting || !mustReport) && !peer.isConnected() && ranksAboveSelf(peer))
                 .filter(peer -> peer.descriptor != null && directory.isCurrent(peer.descriptor.certificate()))
                 .filter(peer -> !peer.isOnProbation(now) && (!peer.hasFailed() || now >= nextRetryMillis))
                 .min(Comparator.comparingLong(
@@ -159,6 +158,6 @@ final class DirectoryLinks {
     }
 
     private boolean ranksAboveSelf(Peer peer) {
-        return RANK_ORDER.compare(peer, self) < 0;
+        return peer.ranksAbove(self);
     }
 }

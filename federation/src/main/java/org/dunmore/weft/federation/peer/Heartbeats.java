@@ -19,8 +19,6 @@ final class Heartbeats {
     private static final int SILENT_BATCH_INTERVAL_COUNT = 9;
     private static final long METERED_SILENCE_MILLIS = 300_000;
     private static final long MAX_SILENCE_BEHIND_NAT_MILLIS = 45_000;
-    /** In a larger site, pings over a WAN are rarer in proportion, since its servers share the links. */
-    private static final double UNSCALED_SITE_SIZE = 16;
 
     private static final long ROUTE_CHECK_INTERVAL_MILLIS = 30_000;
     private static final double PING_ROUNDS_PER_SECOND = 0.1;
@@ -95,7 +93,7 @@ final class Heartbeats {
                     long intervalMillis =
                             peer.path.isRouteInDoubt() ? 2 * INTERVAL_MILLIS : ROUTE_CHECK_INTERVAL_MILLIS;
                     long sampleMillis = Math.max(connection.openedMillis, connection.liveness.getLastPingMillis());
-                    return now - sampleMillis >= intervalMillis * getShareFactor(peer);
+                    return now - sampleMillis >= intervalMillis * sites.getShareFactor(peer);
                 })
                 .min(Comparator.comparingLong(connection -> connection.liveness.getLastPingMillis()))
                 .ifPresent(Connection::measureQueueDelay);
@@ -127,12 +125,8 @@ final class Heartbeats {
         return !settings.metered() && !connection.getPeer().isMetered();
     }
 
-    private double getShareFactor(Peer peer) {
-        return peer.isOverWan() ? Math.max(1, sites.getOwnSiteSize() / UNSCALED_SITE_SIZE) : 1;
-    }
-
     private double getSilenceMillis(Peer peer) {
-        double unmeteredMillis = peer.isOverWan() ? WAN_SILENCE_MILLIS * getShareFactor(peer) : 0;
+        double unmeteredMillis = peer.isOverWan() ? WAN_SILENCE_MILLIS * sites.getShareFactor(peer) : 0;
         Connection connection = peer.getConnection();
         unmeteredMillis += connection == null ? 0 : SILENT_BATCH_INTERVAL_COUNT * connection.getBatchIntervalMillis();
         double millis = peer.isMetered() ? METERED_SILENCE_MILLIS : unmeteredMillis;

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -31,6 +32,12 @@ public final class Peer {
 
     private static final long PROBATION_MILLIS = 300_000;
 
+    /** Lower values rank higher. */
+    private static final Comparator<Peer> RANK_ORDER = Comparator.comparing(
+                    (Peer peer) -> peer.getAddresses().isEmpty())
+            .thenComparing(Peer::isMetered)
+            .thenComparingLong(Peer::getNameHash);
+
     final FairQueue.Account inboundAccount = new FairQueue.Account();
     final FairQueue.Account outboundAccount = new FairQueue.Account();
 
@@ -53,6 +60,8 @@ public final class Peer {
 
     @Nullable
     Release release;
+
+    boolean reporting;
 
     int dialCount;
     int failureCount;
@@ -108,6 +117,16 @@ public final class Peer {
     /** Returns the first 8 bytes of the SHA-256 of the name. */
     public long getNameHash() {
         return nameHash;
+    }
+
+    /** Compares in the order of directory links (docs/connections.md#directory-links). */
+    public boolean ranksAbove(Peer other) {
+        return RANK_ORDER.compare(this, other) < 0;
+    }
+
+    /** Records that a status report of the peer is stored, so that it can pass reports on. */
+    public void markReporting() {
+        reporting = true;
     }
 
     public @Nullable Connection getConnection() {

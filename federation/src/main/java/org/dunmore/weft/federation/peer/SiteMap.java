@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The name and size of this server's site, and the measured capacity of the link from each other site. */
 public final class SiteMap {
+    private static final double UNSCALED_SITE_SIZE = 16;
+
     /** The assumed capacity of a link that no gap has crossed, in bytes a second: 4 Mbit/s. */
     private static final long DEFAULT_RATE = 500_000;
     /** A transfer has left slow start after this many periods, and a pause of one period ends it. */
@@ -71,6 +73,11 @@ public final class SiteMap {
     /** Returns the name that identifies this server's site if it has no label. */
     String getOwnSiteName() {
         return ownSiteName;
+    }
+
+    /** Returns the divisor of this server's background traffic with {@code peer}, since a large site shares its WAN links. */
+    public double getShareFactor(Peer peer) {
+        return peer.isOverWan() ? Math.max(1, getOwnSiteSize() / UNSCALED_SITE_SIZE) : 1;
     }
 
     /** Returns how many servers are known to share this server's links to other sites, itself included. */

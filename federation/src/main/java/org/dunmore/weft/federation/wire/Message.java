@@ -456,6 +456,9 @@ public sealed interface Message {
     /** A message about device records or to-device batches. */
     record Mailbox(MailboxMessage body) implements Message {}
 
+    /** A message about the status reports and user lists of all servers. */
+    record Reports(ReportMessage body) implements Message {}
+
     record LinkControl(LinkMessage body) implements Message {}
 
     /** {@code shareCount} is the number of peers that share the budget for receipts on the sender's uplink. */

@@ -194,6 +194,7 @@ public final class MessageCodec {
             case Message.Mailbox m -> MailboxCodec.encode(m.body(), out);
             case Message.LinkControl m -> LinkCodec.encode(m.body(), out);
             case Message.ReadReceipts m -> ReceiptCodec.encode(m, out);
+            case Message.Reports m -> ReportCodec.encode(m.body(), out);
             case Message.Media m -> MediaCodec.encode(m.body(), out);
             case Message.Relay m -> RelayCodec.encode(m.body(), out);
             case Receipt m ->
@@ -347,6 +348,7 @@ public final class MessageCodec {
             case 88, 89, 90, 91, 92, 93, 94, 95, 96 -> new Message.ServerLog(LogCodec.decode(type, in));
             case 176, 177, 178, 179, 180, 181, 182, 183, 184 -> new Message.Mailbox(MailboxCodec.decode(type, in));
             case ReceiptCodec.DIGEST, ReceiptCodec.INVENTORY, ReceiptCodec.BATCH -> ReceiptCodec.decode(type, in);
+            case ReportCodec.SELECTION, ReportCodec.POLL, ReportCodec.OFFER, ReportCodec.REQUEST, ReportCodec.BATCH -> ReportCodec.decode(type, in);
             case 112 ->
                 new Message.Pull(
                         RoomId.read(in),

@@ -61,6 +61,7 @@ final class RandomRun {
         simulation.addFrameListener(resourceChecker);
         simulation.repeatAction(CHECK_INTERVAL_MILLIS, peerChecker::checkSuspensions);
         simulation.enableServerLogs();
+        simulation.enableReports();
         simulation.startServers();
         simulation.runFor(random.nextInt(4000));
         RoomId firstRoomId = workload.createRooms();

@@ -1,5 +1,7 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.federation.report.ServerHealth;
+import org.dunmore.weft.federation.report.ListedUser;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -85,6 +87,10 @@ public final class ServerProcess implements TimeSource {
         if (simulation.serverLogsEnabled) {
             node.getServerLog().setRecoveryKey(Identities.RECOVERY_KEY.getPublicKey());
             node.getServerLog().startReplication();
+        }
+        if (simulation.reportsEnabled) {
+            node.getReports().recordHealth(new ServerHealth(0, 30_000, ServerHealth.MAX_DISK_HOURS, ServerHealth.Damage.NONE));
+            node.getUserDirectory().publishUsers(List.of(new ListedUser("user", "User of " + server)));
         }
         if (simulation.mailboxHandlerFactory != null) {
             node.getMailbox().startMailbox(simulation.mailboxHandlerFactory.apply(node));

@@ -60,6 +60,7 @@ public final class Simulation {
     private @Nullable Consumer<String> traceOutput;
     private RoomVersion roomVersion = RoomVersion.valueOf(System.getProperty("weft.room.version", "WEFT_2"));
     boolean serverLogsEnabled;
+    boolean reportsEnabled;
 
     @Nullable
     Function<Node, MailboxHandler> mailboxHandlerFactory;
@@ -136,6 +137,11 @@ public final class Simulation {
     /** Makes the servers that start later replicate their server logs, with {@link Identities#RECOVERY_KEY}. */
     public void enableServerLogs() {
         serverLogsEnabled = true;
+    }
+
+    /** Makes the servers that start later exchange reports, each with a healthy status and its default user. */
+    public void enableReports() {
+        reportsEnabled = true;
     }
 
     /** Makes the servers that start later run their mailboxes. */

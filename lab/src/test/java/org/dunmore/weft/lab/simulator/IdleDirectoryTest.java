@@ -155,6 +155,7 @@ class IdleDirectoryTest {
     private static Simulation startCamps(long seed) {
         int campCount = 2 + (int) (seed % 5);
         Simulation simulation = new Simulation(seed, CAMP_SIZE * campCount + 2);
+        simulation.enableReports();
         RandomGenerator random = simulation.getRandom();
         simulation.getServers().forEach(server -> server.setSeeds(simulation.selectServers(0)));
         List<SimulatedServer> started = new ArrayList<>(simulation.selectServers(0));

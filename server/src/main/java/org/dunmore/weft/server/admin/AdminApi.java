@@ -70,6 +70,7 @@ public final class AdminApi {
         DiskPurger purger = new DiskPurger(context);
         purger.startSchedule();
         DiskForecast.startSampling(context);
+        HealthSampler.startSampling(context);
         ErasureEndpoints erasures = new ErasureEndpoints(context, rooms, purger);
         api.addRoute("POST", "/rooms/{roomId}/erase/{eventId}", erasures::eraseEvent);
         api.addRoute("POST", "/erasure_codes", erasures::acceptCode);
@@ -95,6 +96,8 @@ public final class AdminApi {
                 _ -> Response.fromJson(
                         ServerStatus.MAPPER.writeValueAsBytes(ServerStatus.collectStatus(context, clock))));
         api.addPage("/", _ -> StatusPage.renderOverview(ServerStatus.collectStatus(context, clock)));
+        api.addRoute("GET", "/federation", _ -> Response.fromJson(ServerStatus.MAPPER.writeValueAsBytes(FederationOverview.collectOverview(context))));
+        api.addPage("/federation", _ -> StatusPage.renderFederation(FederationOverview.collectOverview(context)));
         api.addPage("/rooms/{roomId}", request -> StatusPage.renderRoom(rooms.findRoom(request)));
         api.router.addRoute("GET", "/status.css", _ -> StatusPage.loadStyleSheet());
         api.router.addRoute("GET", "/metrics", _ -> new Metrics(context).renderResponse());

@@ -32,6 +32,10 @@ public record AdminContext(
                 : Double.valueOf(0);
     }
 
+    long countPendingEvents() {
+        return server.rooms().getRooms().stream().mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount()).sum();
+    }
+
     long measureMediaFreeBytes() {
         return new MediaDirectory(server.config().dataDirectory()).getFreeBytes();
     }

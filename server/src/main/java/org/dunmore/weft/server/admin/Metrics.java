@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.admin;
 
+import org.dunmore.weft.server.client.status.Reachability;
+import org.dunmore.weft.federation.report.ReportedServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -55,14 +57,13 @@ final class Metrics {
         addGauge(
                 "pending_events",
                 "Events that peers have announced and not yet delivered",
-                rooms.stream()
-                        .mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount())
-                        .sum());
+                context.countPendingEvents());
         addSourceRates(rooms.stream().flatMap(room -> node.getSourceStatuses(room.getId()).stream()));
-        Map<String, String> releasesByServer =
-                new TreeMap<>(Map.of(context.server().serverName(), Release.CURRENT.toString()));
-        peers.forEach(peer -> releasesByServer.compute(peer.name(), (_, _) -> ServerStatus.findRelease(peer, context)));
-        addReleases(releasesByServer);
+        Reachability.Sample sample = context.clientApi().getReachability().sampleServers();
+        FederationOverview overview = FederationOverview.collectOverview(context, sample);
+        addReleases(overview.getReleasesByServer());
+        addGauge("servers_low_on_disk", "Servers of the federation whose disk is full, or will be within 14 days", overview.servers().stream().filter(FederationOverview.ServerRow::hasFewDiskDaysLeft).count());
+        addGauge("servers_damaged", "Servers of the federation with recent disk damage", overview.servers().stream().filter(FederationOverview.ServerRow::hasDamage).count());
         addGauge("peers_known", "Other servers of the federation", peers.size());
         addGauge(
                 "peers_connected",
@@ -71,11 +72,7 @@ final class Metrics {
         addGauge(
                 "peers_unreachable",
                 "Servers that are out of contact, directly and through others",
-                context.clientApi()
-                        .getReachability()
-                        .sampleServers()
-                        .unreachableSince()
-                        .size());
+                Stream.concat(sample.unreachableSince().keySet().stream(), overview.listNames(ReportedServer.Contact.UNREACHABLE).stream()).distinct().count());
         addGauge(
                 "peers_throttled",
                 "Servers that are throttled in all rooms",

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.admin;
 
+import static java.util.Objects.requireNonNull;
+import org.dunmore.weft.federation.report.ReportedServer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -57,7 +59,7 @@ public record ServerStatus(
 
     private static final int MAX_NAME_LENGTH = 80;
 
-    private static final int LOW_DISK_DAYS = 14;
+    static final int LOW_DISK_DAYS = 14;
 
     /** Returns whether the operator should be warned of {@link #diskDaysLeft}. */
     public boolean hasFewDiskDaysLeft() {
@@ -76,6 +78,7 @@ public record ServerStatus(
         Node node = context.node();
         List<PeerStatus> peers = node.getPeerStatuses();
         Reachability.Sample sample = context.clientApi().getReachability().sampleServers();
+        Map<String, FederationOverview.ServerRow> overviewRows = FederationOverview.collectOverview(context, sample).servers().stream().collect(Collectors.toMap(FederationOverview.ServerRow::name, row -> row));
         Stream<ThrottleRow> throttledPeers = peers.stream()
                 .filter(peer -> !peer.throttleEvidence().isEmpty())
                 .map(peer -> new ThrottleRow(peer.name(), null, peer.throttleEvidence()));
@@ -104,7 +107,7 @@ public record ServerStatus(
                 describeRecovery(node.getRecovery().getStatus()),
                 ServerLogReport.collectReport(context),
                 peers.stream()
-                        .map(peer -> describePeer(peer, sample, context))
+                        .map(peer -> describePeer(peer, sample, overviewRows.get(peer.name()), context))
                         .sorted(Comparator.comparing(PeerRow::name))
                         .toList(),
                 node.getRooms().getRooms().stream()
@@ -145,16 +148,19 @@ public record ServerStatus(
         return Objects.toString(incompatibleRelease == null ? peer.release() : incompatibleRelease, null);
     }
 
-    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, AdminContext context) {
+    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, FederationOverview.@Nullable ServerRow overviewRow, AdminContext context) {
+        // Reports pass through any server and events only through members, so an outage in a shared room takes precedence.
+        Long unreachableSince = sample.unreachableSince().get(peer.name());
+        ReportedServer.Contact contact = overviewRow == null || unreachableSince != null ? ReportedServer.Contact.UNKNOWN : overviewRow.contact();
         Descriptor descriptor = peer.descriptor();
         return new PeerRow(
                 peer.name(),
-                findRelease(peer, context),
+                overviewRow == null ? findRelease(peer, context) : overviewRow.release(),
                 peer.connected(),
-                sample.reachable().contains(peer.name()),
+                sample.reachable().contains(peer.name()) || contact == ReportedServer.Contact.REACHABLE,
                 context.node().getRelays().findRelayName(peer.name()),
                 peer.roundTripMillis() < 0 ? null : peer.roundTripMillis(),
-                sample.unreachableSince().get(peer.name()),
+                contact == ReportedServer.Contact.UNREACHABLE ? requireNonNull(overviewRow).lastContactMs() : unreachableSince,
                 descriptor == null ? List.of() : descriptor.addresses(),
                 descriptor == null ? "" : descriptor.site(),
                 descriptor != null && descriptor.metered(),

@@ -49,7 +49,8 @@ final class StatusPage {
                 <h2>Rooms ({}{})</h2>{}
                 <h2>Throttled servers</h2>{}
                 <h2>Other servers ({}, {} connected)</h2>
-                <p>A server connects to a few neighbors only, and reaches the rest through them.</p>{}
+                <p>A server connects to a few neighbors only, and reaches the rest through them.
+                <a href="/federation">The whole federation</a> has each server's backlog, disk and damage.</p>{}
                 """,
                         new StatusSummary(status).renderList(),
                         Release.CURRENT,
@@ -70,6 +71,15 @@ final class StatusPage {
                         renderTable(
                                 List.of("Server", "Link", "Round trip", "Site", "Release", "Addresses"),
                                 peers.map(peer -> getPeerCells(peer, status.time())))));
+    }
+
+    static Response renderFederation(FederationOverview overview) {
+        Html table = renderTable(OverviewTable.HEADINGS, overview.servers().stream().map(row -> OverviewTable.listCells(row, overview.time()).stream()
+                .map(cell -> Html.format(cell.isProblem() ? "<span class=bad>{}</span>" : "<bdi>{}</bdi>", cell.text())).toList()));
+        return renderPage("Federation", Html.format("""
+                <p><a href="/">This server</a> · {}</p>{}
+                <p>Each server reports its own figures, to within a fifth. Those of an unreachable server are its last.</p>
+                """, OverviewTable.formatSummary(overview), table));
     }
 
     static Response renderRoom(Room room) {
@@ -149,7 +159,7 @@ final class StatusPage {
         }
         Long unreachableSince = peer.unreachableSince();
         return unreachableSince == null
-                ? Html.format("unknown: no connection and no shared room")
+                ? Html.format("unknown: no connection, shared room or current report")
                 : Html.format("<span class=bad>unreachable {}</span>", Html.formatPeriod(unreachableSince, nowMillis));
     }
 

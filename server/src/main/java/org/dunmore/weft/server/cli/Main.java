@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             DataCommand.AcceptWithheldRows.class,
             BundleCommand.class,
             EraseCommand.class,
+            OverviewCommand.class,
             DoctorCommand.class
         })
 public final class Main {

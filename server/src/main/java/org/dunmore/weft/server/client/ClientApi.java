@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.server.client.search.UserPublisher;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -86,6 +87,7 @@ public final class ClientApi {
         roomUsage = new RoomUsage(context, accounts, memberships);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
+        UserPublisher.startPublishing(context, accounts, profiles);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
         membershipEndpoints = new MembershipEndpoints(routes, rooms, memberships, aliases);

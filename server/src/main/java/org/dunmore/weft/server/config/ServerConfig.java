@@ -63,6 +63,7 @@ public record ServerConfig(
             List<String> seeds,
             String site,
             boolean metered,
+            boolean publishUsers,
             double uplinkMegabits,
             double downlinkMegabits,
             Duration erasureQuarantine) {
@@ -86,6 +87,7 @@ public record ServerConfig(
                     table.getAddresses("seeds"),
                     site,
                     table.getBoolean("metered", false),
+table.getBoolean("publish_users", true),
                     readRate(table, "uplink_mbit_s"),
                     readRate(table, "downlink_mbit_s"),
                     readQuarantine(table));

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.federation.report.UserDirectory;
+import org.dunmore.weft.federation.report.ListedUser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -104,6 +106,22 @@ final class FakeGateway implements RoomGateway {
     @Override
     public FakeMailbox getMailbox() {
         return mailbox;
+    }
+
+    @Override
+    public UserDirectory getUserDirectory() {
+        return new UserDirectory() {
+            @Override
+            public void publishUsers(List<ListedUser> users) {}
+
+            @Override
+            public int countParts() {
+                return 0;
+            }
+
+            @Override
+            public void visitPart(int index, BiConsumer<String, String> visitor) {}
+        };
     }
 
     @Override

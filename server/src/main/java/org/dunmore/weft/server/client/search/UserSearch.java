@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
+import org.dunmore.weft.federation.report.UserDirectory;
+import java.util.stream.IntStream;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,7 +24,7 @@ import org.dunmore.weft.server.http.FairScheduler;
 import org.dunmore.weft.server.http.Response;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code /user_directory/search}: this server's active users, and the members of the searcher's and of public rooms. */
+/** {@code /user_directory/search}: this server's active users, the members of the searcher's and of public rooms, and the users that other servers publish. */
 public final class UserSearch {
     private static final int DEFAULT_LIMIT = 10;
     private static final int MAX_LIMIT = 100;
@@ -68,6 +70,8 @@ public final class UserSearch {
             limit = Math.min(body.getCount("limit", DEFAULT_LIMIT), MAX_LIMIT);
             accounts.listUserIds().forEach(userId -> steps.add(() -> examineLocalUser(userId)));
             context.rooms().getRooms().forEach(room -> steps.add(() -> examineRoom(room)));
+            UserDirectory directory = context.gateway().getUserDirectory();
+            IntStream.range(0, directory.countParts()).forEach(index -> steps.add(() -> directory.visitPart(index, this::examineName)));
         }
 
         void runSlice() {
@@ -122,11 +126,14 @@ public final class UserSearch {
         }
 
         private void examineProfile(String userId, ObjectNode profile) {
-            String name = profile.path("displayname").stringValue("");
+            examineName(userId, profile.path("displayname").stringValue(""));
+        }
+
+        private void examineName(String userId, String name) {
             boolean hasName = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
             if (terms.matchesText(hasName ? userId + " " + name : userId)) {
                 ObjectNode result = JsonFields.createObject().put("user_id", userId);
-                resultsByUserId.put(userId, hasName ? result.put("display_name", name) : result);
+                resultsByUserId.putIfAbsent(userId, hasName ? result.put("display_name", name) : result);
                 if (resultsByUserId.size() > limit) {
                     resultsByUserId.pollLastEntry();
                     limited = true;

@@ -1,0 +1,69 @@
+package org.dunmore.weft.federation.report;
+
+import static java.util.Objects.requireNonNull;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.wire.Report;
+import java.util.Map;
+import java.util.List;
+import org.dunmore.weft.federation.wire.ReportMessage;
+import org.dunmore.weft.federation.wire.Message;
+import java.util.EnumMap;
+/** The exchange of reports on one connection. It is active while either end has selected the other as a parent. */
+final class ReportLink {
+    /** During a heal, a link takes one step in this time, and only for status reports. */
+    private static final long HEAL_STEP_MILLIS = 20_000;
+
+    private record Channel(ReportSender sender, ReportFetcher fetcher) {}
+
+    final Connection connection;
+    boolean selectedBySelf;
+    boolean selectedByPeer;
+
+    private final Map<Report.Kind, Channel> channels = new EnumMap<>(Report.Kind.class);
+    private long lastStepMillis;
+
+    ReportLink(Connection connection, List<ReportTopic> topics, long now) {
+        this.connection = connection;
+        lastStepMillis = now;
+        topics.forEach(topic -> channels.put(topic.store.getKind(), new Channel(new ReportSender(connection, topic), new ReportFetcher(connection, topic))));
+    }
+
+    boolean isActive() {
+        return selectedBySelf || selectedByPeer;
+    }
+
+    ReportSender getSender(Report.Kind kind) {
+        return requireNonNull(channels.get(kind)).sender;
+    }
+
+    ReportFetcher getFetcher(Report.Kind kind) {
+        return requireNonNull(channels.get(kind)).fetcher;
+    }
+
+    void setSelected(boolean selected) {
+        if (selected != selectedBySelf) {
+            selectedBySelf = selected;
+            connection.sendMessage(new Message.Reports(new ReportMessage.Selection(selected)));
+        }
+    }
+
+    void runStep(long now, boolean isHealing) {
+        Peer peer = connection.getPeer();
+        boolean yields = isHealing || (peer.isOverWan() && (peer.isPathSaturated() || connection.getBatchIntervalMillis() > 0));
+        if (yields && now - lastStepMillis < HEAL_STEP_MILLIS) {
+            return;
+        }
+        lastStepMillis = now;
+        channels.forEach((kind, channel) -> {
+            if (!yields || kind == Report.Kind.STATUS) {
+                channel.sender.sendResponses();
+                channel.fetcher.sendRequests(now);
+            }
+        });
+    }
+
+    void endRequests() {
+        channels.values().forEach(channel -> channel.fetcher.endRequest());
+    }
+}
