@@ -113,12 +113,9 @@ final class DirectoryLinks {
         long linkCount = connections.stream()
                 .filter(connection -> ranksAboveSelf(connection.getPeer()))
                 .count();
-        boolean hasEnoughLinks = linkCount >= (metered ? METERED_LINK_COUNT : LINK_COUNT);
-        // Earlier releases pass no reports on.
-        boolean hasReportLink = connections.stream().anyMatch(connection -> ranksAboveSelf(connection.getPeer())
-                && (connection.getPeer().reporting || !connection.lacksFeature(ReportMessage.FEATURE)));
+        Predicate<Peer> filter = linkCount < (metered ? METERED_LINK_COUNT : LINK_COUNT) ? _ -> true : findReportLinkFilter();
         // A server without an address stays connected to its home relays and to a seed.
-        if ((hasEnoughLinks && hasReportLink)
+        if (filter == null
                 || self.getAddresses().isEmpty()) {
             target = null;
             return;
@@ -134,7 +131,7 @@ final class DirectoryLinks {
             }
         }
         if (target == null && now >= firstDialMillis && handshakes.getAvailableMillis(now) <= now) {
-            target = findCandidate(now, hasEnoughLinks);
+            target = findCandidate(now, filter);
             targetSinceMillis = now;
         }
         if (target != null && !(target.isOverWan() && uplink.isHealing(now))) {
@@ -143,10 +140,26 @@ final class DirectoryLinks {
         }
     }
 
+    /**
+     * Returns which peers would provide a missing link for reports, or null if none is missing. Earlier releases pass no
+     * reports on, and a link within the site saves a copy of each on the site's uplink.
+     */
+    private @Nullable Predicate<Peer> findReportLinkFilter() {
+        List<Peer> linkedPeers = connections.stream()
+                .filter(connection -> connection.getPeer().reporting || !connection.lacksFeature(ReportMessage.FEATURE))
+                .map(Connection::getPeer)
+                .filter(this::ranksAboveSelf)
+                .toList();
+        if (linkedPeers.isEmpty()) {
+            return peer -> peer.reporting;
+        }
+        return !metered && linkedPeers.stream().allMatch(Peer::isShared) ? peer -> peer.reporting && peer.getDistanceClass() == 0 : null;
+    }
+
     /** Each server has its own order, so the links form a shallow tree without a hub. */
-    private @Nullable Peer findCandidate(long now, boolean mustReport) {
+    private @Nullable Peer findCandidate(long now, Predicate<Peer> filter) {
         return directory.getPeers().stream()
-                .filter(peer -> (peer.reporting || !mustReport) && !peer.isConnected() && ranksAboveSelf(peer))
+                .filter(peer -> filter.test(peer) && !peer.isConnected() && ranksAboveSelf(peer))
                 .filter(peer -> peer.descriptor != null && directory.isCurrent(peer.descriptor.certificate()))
                 .filter(peer -> !peer.isOnProbation(now) && (!peer.hasFailed() || now >= nextRetryMillis))
                 .min(Comparator.comparingLong(

@@ -23,13 +23,12 @@ final class ReportBudget {
     private final TokenBucket wanFetches;
     private final TokenBucket lanFetches;
     private final Map<Peer, TokenBucket> wanSendsByPeer = new HashMap<>();
-    private final int wanBytesPerSecond;
+    private final boolean isStatus;
 
     ReportBudget(NodeContext context, PeerManager peers, Report.Kind kind) {
         this.context = context;
         this.peers = peers;
-        boolean isStatus = kind == Report.Kind.STATUS;
-        wanBytesPerSecond = isStatus ? 150 : 250;
+        isStatus = kind == Report.Kind.STATUS;
         meteredSends = new TokenBucket(isStatus ? 2 : 1, 16_000);
         meteredFetches = new TokenBucket(isStatus ? 2 : 3, 16_000);
         wanFetches = createWanBucket();
@@ -57,7 +56,7 @@ final class ReportBudget {
     }
 
     private TokenBucket createWanBucket() {
-        return new TokenBucket(wanBytesPerSecond, 128_000);
+        return isStatus ? new TokenBucket(150, 256_000) : new TokenBucket(250, 128_000);
     }
 
     private @Nullable TokenBucket findSendBucket(Peer peer) {

@@ -129,7 +129,7 @@ public final class ReportExchange {
 
     private void updateParents() {
         List<Connection> parents = ReportParents.selectParents(self, peers.getConnections(),
-                connection -> links.containsKey(connection) && links.get(connection).selectedBySelf, scheduler.getNow());
+                connection -> links.containsKey(connection) && links.get(connection).selectedBySelf, peers.getSites().getOwnSiteSize(), scheduler.getNow());
         parents.forEach(this::getLink);
         List.copyOf(links.values()).forEach(link -> link.setSelected(parents.contains(link.connection)));
     }

@@ -13,14 +13,16 @@ final class ReportParents {
 
     private static final int METERED_PARENT_COUNT = 1;
 
+    private static final int MAX_SMALL_SITE_SIZE = 4;
+
     private ReportParents() {}
 
     /**
      * Parents of a higher rank connect all servers, as directory links do. Each change costs two reports, so a parent is
      * replaced only by one of a better class, and the oldest connection, which is the likeliest to last, is preferred.
      */
-    static List<Connection> selectParents(Peer self, List<Connection> connections, Predicate<Connection> isParent, long now) {
-        return connections.stream()
+    static List<Connection> selectParents(Peer self, List<Connection> connections, Predicate<Connection> isParent, int siteSize, long now) {
+        List<Connection> parents = connections.stream()
                 .filter(connection -> connection.hasFeature(ReportMessage.FEATURE))
                 .filter(connection -> connection.getPeer().ranksAbove(self) || !connection.getPeer().isMetered())
                 .sorted(Comparator.comparing((Connection connection) -> connection.getPeer().isOnProbation(now))
@@ -31,5 +33,8 @@ final class ReportParents {
                         .thenComparingLong(Connection::getOpenedMillis))
                 .limit(self.isMetered() ? METERED_PARENT_COUNT : PARENT_COUNT)
                 .toList();
+        // In a large site, second parents at other sites would bring many copies of each report over the uplink.
+        return siteSize > MAX_SMALL_SITE_SIZE && !parents.isEmpty() && !parents.getFirst().getPeer().isShared() && parents.getLast().getPeer().isShared()
+                ? parents.subList(0, 1) : parents;
     }
 }

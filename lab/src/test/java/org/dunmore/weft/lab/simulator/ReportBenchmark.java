@@ -38,7 +38,7 @@ class ReportBenchmark {
 
         fixture.servers.forEach(server -> ReportFixture.publishUsers(server, fixture.createUsers(150)));
         long startBytes = simulation.getNetwork().countBytes(others, site);
-        for (int period = 0; period < 24 && ReportFixture.getNamesByUserId(site.getLast()).size() < 399 * 150; period++) {
+        for (int period = 0; period < 12 && ReportFixture.getNamesByUserId(site.getLast()).size() < 399 * 150; period++) {
             printFigure("bit/s in 10 minutes", Arrays.stream(fixture.measureBitRates(600)).summaryStatistics());
             printFigure("users at the last server", ReportFixture.getNamesByUserId(site.getLast()).size());
         }

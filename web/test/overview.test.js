@@ -1,0 +1,45 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { clickButton, openStatusPage, saveScreenshot, waitUntil } from "./fixture.js";
+import { findMessage, pages, sendText } from "./pages.js";
+
+pages.serverCount = 3;
+
+test("the overview and the people search cover a server without a shared room, also in a split", async () => {
+  const { cluster } = pages;
+  const [server, , camp] = cluster.servers;
+  const [user, nurse] = await pages.registerUsers(0, 2);
+  await nurse.callApi("PUT", `/profile/${nurse.id}/displayname`, { displayname: "Zoé <b>Okello</b>" });
+  await waitUntil("the user list has arrived", async () => {
+    const { results } = await user.callApi("POST", "/user_directory/search", { search_term: "okello" });
+    return results.length === 1;
+  });
+  const overview = await openStatusPage(pages.browser, server.admin_url, server.admin_token);
+  await overview.getByRole("link", { name: "The whole federation" }).click();
+  await overview.getByText("3 servers: 3 in contact").waitFor();
+  const row = overview.locator("tr", { hasText: camp.name });
+  await row.getByText("MiB").waitFor();
+
+  cluster.runCommand("cut", "0,1", "2");
+  await row.locator(".bad", { hasText: "unreachable for" }).waitFor();
+  await overview.getByText("2 in contact, 1 unreachable").waitFor();
+  await saveScreenshot(overview, "federation");
+  const metrics = await (await fetch(`${server.admin_url}/metrics`)).text();
+  assert.match(metrics, /^weft_peers_unreachable 1/m);
+  assert.equal(metrics.match(/^weft_server_release\{release="\d+\.\d+\.\d+"/gm).length, 3);
+
+  const page = await pages.logInUser(user);
+  await page.getByText("Search messages and people").click();
+  await page.getByLabel("Words or a name").fill("zoe okello");
+  await clickButton(page, "Search");
+  await clickButton(page.locator("#search li", { hasText: "Zoé <b>Okello</b>" }), "Direct message");
+  await sendText(page, "Do you have insulin?");
+  await findMessage(page, "insulin").getByText("Saved").waitFor();
+
+  cluster.runCommand("heal");
+  await overview.getByText("3 servers: 3 in contact").waitFor();
+  await waitUntil("the invite has arrived", async () => {
+    const { rooms } = await nurse.callApi("GET", "/sync");
+    return Object.keys(rooms?.invite ?? {}).length === 1;
+  });
+});
