@@ -1,8 +1,5 @@
 package org.dunmore.weft.federation;
 
-import org.dunmore.weft.federation.report.ReportExchange;
-import org.dunmore.weft.federation.report.UserDirectory;
-import org.dunmore.weft.federation.wire.ReportMessage;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -70,6 +67,8 @@ import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.recovery.SalvageImporter;
 import org.dunmore.weft.federation.relay.Relays;
+import org.dunmore.weft.federation.report.ReportExchange;
+import org.dunmore.weft.federation.report.UserDirectory;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.serverlog.LogHost;
@@ -87,6 +86,7 @@ import org.dunmore.weft.federation.wire.Message.RecoveryMessage;
 import org.dunmore.weft.federation.wire.Message.RemovalHint;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
+import org.dunmore.weft.federation.wire.ReportMessage;
 import org.jspecify.annotations.Nullable;
 
 /** One server's federation: its rooms, its peers, and the protocol between them. */
@@ -560,14 +560,14 @@ public final class Node implements Protocol, RoomGateway {
         @Override
         public void onHello(Connection connection) {
             mailbox.handleHello(connection);
-reports.handlePeerChanged();
+            reports.handlePeerChanged();
         }
 
         @Override
         public void onDisconnected(Connection connection) {
             mailbox.handleDisconnected(connection);
             relays.handleDisconnected(connection);
-reports.handleDisconnected(connection);
+            reports.handleDisconnected(connection);
             replicator.handleDisconnected(connection);
             serverLog.handleDisconnected(connection);
             if (media != null) {
@@ -579,7 +579,7 @@ reports.handleDisconnected(connection);
         public void onPeerChanged(Peer peer) {
             recovery.handlePeerChanged(peer);
             serverLog.handlePeerChanged();
-reports.handlePeerChanged();
+            reports.handlePeerChanged();
             replicator.handlePeerChanged(peer);
             invites.handlePeerChanged(peer);
             mailbox.handlePeerChanged(peer);
@@ -623,9 +623,9 @@ reports.handlePeerChanged();
                 case Message.Mailbox(MailboxMessage body) -> {
                     return mailbox.handleMessage(connection, body);
                 }
-case Message.Reports(ReportMessage body) -> {
-return reports.handleMessage(connection, body);
-}
+                case Message.Reports(ReportMessage body) -> {
+                    return reports.handleMessage(connection, body);
+                }
                 case Response response -> requests.handleResponse(connection, response);
                 case Message.NearMembersQuery query -> joinPrefetcher.handleQuery(connection, query);
                 case HoldersQuery query -> holderCounter.handleQuery(connection, query);

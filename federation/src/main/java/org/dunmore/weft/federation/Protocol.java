@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation;
 
-import org.dunmore.weft.federation.wire.ReportMessage;
 import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.compression.BatchCodec;
@@ -13,6 +12,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteRedaction;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.dunmore.weft.federation.wire.ReceiptMessage;
+import org.dunmore.weft.federation.wire.ReportMessage;
 import org.dunmore.weft.federation.wire.RoomVersionFeatures;
 
 /**

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation;
 
-import org.dunmore.weft.federation.report.UserDirectory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +15,7 @@ import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.report.UserDirectory;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 
 /** What the client API needs from federation. Futures complete on the protocol's thread, by a timeout at the latest. */

@@ -1,15 +1,17 @@
 package org.dunmore.weft.federation.peer;
 
-import org.dunmore.weft.federation.wire.ReportMessage;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.ReportMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,10 +115,10 @@ final class DirectoryLinks {
         long linkCount = connections.stream()
                 .filter(connection -> ranksAboveSelf(connection.getPeer()))
                 .count();
-        Predicate<Peer> filter = linkCount < (metered ? METERED_LINK_COUNT : LINK_COUNT) ? _ -> true : findReportLinkFilter();
+        Predicate<Peer> filter =
+                linkCount < (metered ? METERED_LINK_COUNT : LINK_COUNT) ? _ -> true : findReportLinkFilter();
         // A server without an address stays connected to its home relays and to a seed.
-        if (filter == null
-                || self.getAddresses().isEmpty()) {
+        if (filter == null || self.getAddresses().isEmpty()) {
             target = null;
             return;
         }
@@ -153,7 +155,9 @@ final class DirectoryLinks {
         if (linkedPeers.isEmpty()) {
             return peer -> peer.reporting;
         }
-        return !metered && linkedPeers.stream().allMatch(Peer::isShared) ? peer -> peer.reporting && peer.getDistanceClass() == 0 : null;
+        return !metered && linkedPeers.stream().allMatch(Peer::isShared)
+                ? peer -> peer.reporting && peer.getDistanceClass() == 0
+                : null;
     }
 
     /** Each server has its own order, so the links form a shallow tree without a hub. */

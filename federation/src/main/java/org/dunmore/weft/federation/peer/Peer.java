@@ -1,8 +1,8 @@
 package org.dunmore.weft.federation.peer;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.codec.ByteReader;

@@ -1,23 +1,24 @@
 package org.dunmore.weft.federation.report;
 
-import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.core.crypto.ServerCertificate;
-import java.util.stream.Stream;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.federation.peer.PeerManager;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
-import org.dunmore.weft.core.store.Table;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.dunmore.weft.federation.peer.Peer;
-import java.util.stream.IntStream;
-import java.util.Set;
-import org.dunmore.weft.core.codec.ByteWriter;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Report;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Derives from the status reports which servers are in contact with this one. A link counts if both its ends list it, so
  * the last report of a server that is down or beyond a split needs no expiry.
@@ -32,7 +33,8 @@ final class ContactGraph {
     private record Vertex(Peer peer, Report.Header header, StatusReport status) {}
 
     /** A time without a chain of links, from the monotonic {@code startMillis}. */
-    private record Outage(long startMillis, boolean confirmed, @Nullable Long lastContactMillis) {}
+    private record Outage(
+            long startMillis, boolean confirmed, @Nullable Long lastContactMillis) {}
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -50,7 +52,9 @@ final class ContactGraph {
         firstConfirmationMillis = context.scheduler().getNow() + START_MILLIS;
         IntStream.range(0, store.countReports()).forEach(this::loadReport);
         context.store().scanPrefix(Table.LAST_CONTACTS.createKey(), (key, value) -> {
-            outagesByName.put(new ByteReader(key, 1, key.length).readTrustedString(), new Outage(0, true, ByteReader.getLong(value, 0)));
+            outagesByName.put(
+                    new ByteReader(key, 1, key.length).readTrustedString(),
+                    new Outage(0, true, ByteReader.getLong(value, 0)));
             return true;
         });
     }
@@ -60,7 +64,8 @@ final class ContactGraph {
         ServerCertificate certificate = store.findCertificate(header.id());
         if (certificate != null) {
             Peer peer = peers.getDirectory().getPeer(certificate.name());
-            StatusReport status = StatusReport.decodeBody(store.loadReport(index).body());
+            StatusReport status =
+                    StatusReport.decodeBody(store.loadReport(index).body());
             verticesByName.compute(peer.getName(), (_, _) -> status == null ? null : new Vertex(peer, header, status));
             peer.markReporting();
             outdated = true;
@@ -78,12 +83,21 @@ final class ContactGraph {
                 if (connectedNames.contains(name)) {
                     endOutage(name);
                 } else if (!outagesByName.containsKey(name)) {
-                    outagesByName.put(name, new Outage(now, false, formerNames.contains(name) ? context.scheduler().getWallMillis() : null));
+                    outagesByName.put(
+                            name,
+                            new Outage(
+                                    now,
+                                    false,
+                                    formerNames.contains(name)
+                                            ? context.scheduler().getWallMillis()
+                                            : null));
                 }
             }
         }
         if (isUpToDate && now >= firstConfirmationMillis) {
-            outagesByName.replaceAll((name, outage) -> outage.confirmed || now - outage.startMillis < REPAIR_MILLIS ? outage : confirmOutage(name, outage));
+            outagesByName.replaceAll((name, outage) -> outage.confirmed || now - outage.startMillis < REPAIR_MILLIS
+                    ? outage
+                    : confirmOutage(name, outage));
         }
     }
 
@@ -91,10 +105,17 @@ final class ContactGraph {
         Map<String, ReportedServer> servers = new HashMap<>();
         verticesByName.forEach((name, vertex) -> {
             Outage outage = outagesByName.get(name);
-            ReportedServer.Contact contact = outage != null && outage.confirmed ? ReportedServer.Contact.UNREACHABLE : ReportedServer.Contact.UNKNOWN;
+            ReportedServer.Contact contact = outage != null && outage.confirmed
+                    ? ReportedServer.Contact.UNREACHABLE
+                    : ReportedServer.Contact.UNKNOWN;
             if (store.findSigner(vertex.header) != null) {
-                servers.put(name, new ReportedServer(vertex.status.release(), vertex.status.health(),
-                        connectedNames.contains(name) ? ReportedServer.Contact.REACHABLE : contact, outage == null ? null : outage.lastContactMillis));
+                servers.put(
+                        name,
+                        new ReportedServer(
+                                vertex.status.release(),
+                                vertex.status.health(),
+                                connectedNames.contains(name) ? ReportedServer.Contact.REACHABLE : contact,
+                                outage == null ? null : outage.lastContactMillis));
             }
         });
         return servers;
@@ -105,12 +126,14 @@ final class ContactGraph {
                 .filter(vertex -> store.findSigner(vertex.header) != null)
                 .collect(Collectors.groupingBy(vertex -> (int) vertex.peer.getNameHash()));
         Set<String> names = new HashSet<>(Set.of(context.getServerName()));
-        ArrayDeque<Vertex> queue = new ArrayDeque<>(Stream.ofNullable(verticesByName.get(context.getServerName())).toList());
+        ArrayDeque<Vertex> queue = new ArrayDeque<>(
+                Stream.ofNullable(verticesByName.get(context.getServerName())).toList());
         while (!queue.isEmpty()) {
             Vertex vertex = queue.remove();
             for (int hash : vertex.status.neighborHashes()) {
                 for (Vertex neighbor : verticesByHash.getOrDefault(hash, List.of())) {
-                    if (neighbor.status.listsNeighbor(vertex.peer.getNameHash()) && names.add(neighbor.peer.getName())) {
+                    if (neighbor.status.listsNeighbor(vertex.peer.getNameHash())
+                            && names.add(neighbor.peer.getName())) {
                         queue.add(neighbor);
                     }
                 }
@@ -121,7 +144,10 @@ final class ContactGraph {
 
     private Outage confirmOutage(String name, Outage outage) {
         if (outage.lastContactMillis != null && peers.isStorageAvailable()) {
-            context.store().put(createKey(name), new ByteWriter().writeLong(outage.lastContactMillis).toByteArray());
+            context.store()
+                    .put(
+                            createKey(name),
+                            new ByteWriter().writeLong(outage.lastContactMillis).toByteArray());
         }
         return new Outage(outage.startMillis, true, outage.lastContactMillis);
     }

@@ -1,16 +1,17 @@
 package org.dunmore.weft.federation.report;
 
-import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.wire.MessageCodec;
-import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.federation.wire.Report;
-import java.util.Map;
-import org.dunmore.weft.federation.peer.PeerManager;
 import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.wire.ReportMessage;
+import java.util.Map;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.dunmore.weft.federation.wire.Report;
+import org.dunmore.weft.federation.wire.ReportMessage;
+import org.jspecify.annotations.Nullable;
+
 /** The bytes that the reports of one kind may cost (docs/reports.md#budgets). */
 final class ReportBudget {
     /** The headers and acknowledgements of a message and of its response. */
@@ -80,6 +81,7 @@ final class ReportBudget {
 
     private void spendTokens(TokenBucket bucket, Peer peer, ReportMessage response) {
         int byteCount = EXCHANGE_OVERHEAD_BYTES + MessageCodec.encode(new Message.Reports(response)).length;
-        bucket.spendTokens(context.scheduler().getNow(), byteCount * peers.getSites().getShareFactor(peer));
+        bucket.spendTokens(
+                context.scheduler().getNow(), byteCount * peers.getSites().getShareFactor(peer));
     }
 }

@@ -1,21 +1,22 @@
 package org.dunmore.weft.federation.report;
 
 import java.util.ArrayList;
-import org.dunmore.weft.federation.runtime.NodeContext;
-import java.util.stream.Stream;
-import org.dunmore.weft.federation.runtime.Scheduler;
-import java.util.Collections;
-import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.federation.peer.PeerManager;
-import org.dunmore.weft.federation.wire.ReportMessage;
 import java.util.BitSet;
-import org.dunmore.weft.federation.runtime.Alarm;
-import org.dunmore.weft.federation.peer.Peer;
-import java.util.Map;
-import java.util.List;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.Alarm;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.Report;
+import org.dunmore.weft.federation.wire.ReportMessage;
+
 /** Replicates the status and the user list of every server to every other (docs/reports.md). */
 public final class ReportExchange {
     private static final long STEP_MILLIS = 1000;
@@ -61,7 +62,9 @@ public final class ReportExchange {
 
     /** Returns false while every neighbor may have status reports that this server lacks. */
     public boolean isUpToDate() {
-        return streamActiveLinks().findAny().isEmpty() || streamActiveLinks().anyMatch(link -> link.getFetcher(Report.Kind.STATUS).isUpToDate());
+        return streamActiveLinks().findAny().isEmpty()
+                || streamActiveLinks()
+                        .anyMatch(link -> link.getFetcher(Report.Kind.STATUS).isUpToDate());
     }
 
     /** Reports a change in any peer's connection, features, distance or descriptor. */
@@ -128,8 +131,12 @@ public final class ReportExchange {
     }
 
     private void updateParents() {
-        List<Connection> parents = ReportParents.selectParents(self, peers.getConnections(),
-                connection -> links.containsKey(connection) && links.get(connection).selectedBySelf, peers.getSites().getOwnSiteSize(), scheduler.getNow());
+        List<Connection> parents = ReportParents.selectParents(
+                self,
+                peers.getConnections(),
+                connection -> links.containsKey(connection) && links.get(connection).selectedBySelf,
+                peers.getSites().getOwnSiteSize(),
+                scheduler.getNow());
         parents.forEach(this::getLink);
         List.copyOf(links.values()).forEach(link -> link.setSelected(parents.contains(link.connection)));
     }

@@ -1,17 +1,19 @@
 package org.dunmore.weft.federation.report;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
-import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.wire.Report;
 import java.util.Iterator;
-import org.dunmore.weft.core.crypto.ServerCertificate;
-import java.util.Map;
-import java.util.List;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
+
 /** Fetches one kind of report from one peer, with at most one poll and one request in flight. */
 final class ReportFetcher {
     private static final int VERIFICATION_COST = 300;
@@ -52,7 +54,9 @@ final class ReportFetcher {
     /** Returns the cost. Throws {@link MalformedDataException} for an unrequested report or an invalid signature. */
     long handleBatch(ReportMessage.Batch batch) {
         MalformedDataException.requireRule(
-                !requestedIds.isEmpty() && batch.reports().size() <= requestedIds.size() && batch.reports().stream().map(Report::id).allMatch(requestedIds::contains),
+                !requestedIds.isEmpty()
+                        && batch.reports().size() <= requestedIds.size()
+                        && batch.reports().stream().map(Report::id).allMatch(requestedIds::contains),
                 "a batch of reports answers no request");
         endRequest();
         topic.budget.chargeFetched(connection.getPeer(), batch);
@@ -60,7 +64,9 @@ final class ReportFetcher {
             Report.Header header = report.computeHeader();
             if (isFetchable(header) && store.acceptsReports()) {
                 ServerCertificate signer = requireNonNull(store.findSigner(header));
-                MalformedDataException.requireRule(report.isSignedBy(store.getKind(), signer.key()), "invalid signature on a report of " + signer.name());
+                MalformedDataException.requireRule(
+                        report.isSignedBy(store.getKind(), signer.key()),
+                        "invalid signature on a report of " + signer.name());
                 store.putReport(report);
             } else {
                 offeredHeaders.putIfAbsent(header.id(), header);
@@ -78,7 +84,8 @@ final class ReportFetcher {
             requestReports(now);
         }
         if (!polling && offeredHeaders.size() < MAX_OFFERED_HEADERS) {
-            connection.sendMessage(new Message.Reports(new ReportMessage.Poll(store.getKind(), hasSentDigests ? List.of() : store.computeDigests())));
+            connection.sendMessage(new Message.Reports(
+                    new ReportMessage.Poll(store.getKind(), hasSentDigests ? List.of() : store.computeDigests())));
             polling = true;
             hasSentDigests = true;
         }

@@ -1,14 +1,16 @@
 package org.dunmore.weft.federation.report;
 
 import static java.util.Objects.requireNonNull;
-import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.wire.Report;
-import java.util.Map;
-import java.util.List;
-import org.dunmore.weft.federation.wire.ReportMessage;
-import org.dunmore.weft.federation.wire.Message;
+
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.Report;
+import org.dunmore.weft.federation.wire.ReportMessage;
+
 /** The exchange of reports on one connection. It is active while either end has selected the other as a parent. */
 final class ReportLink {
     /** During a heal, a link takes one step in this time, and only for status reports. */
@@ -26,7 +28,9 @@ final class ReportLink {
     ReportLink(Connection connection, List<ReportTopic> topics, long now) {
         this.connection = connection;
         lastStepMillis = now;
-        topics.forEach(topic -> channels.put(topic.store.getKind(), new Channel(new ReportSender(connection, topic), new ReportFetcher(connection, topic))));
+        topics.forEach(topic -> channels.put(
+                topic.store.getKind(),
+                new Channel(new ReportSender(connection, topic), new ReportFetcher(connection, topic))));
     }
 
     boolean isActive() {
@@ -50,7 +54,8 @@ final class ReportLink {
 
     void runStep(long now, boolean isHealing) {
         Peer peer = connection.getPeer();
-        boolean yields = isHealing || (peer.isOverWan() && (peer.isPathSaturated() || connection.getBatchIntervalMillis() > 0));
+        boolean yields =
+                isHealing || (peer.isOverWan() && (peer.isPathSaturated() || connection.getBatchIntervalMillis() > 0));
         if (yields && now - lastStepMillis < HEAL_STEP_MILLIS) {
             return;
         }

@@ -1,16 +1,17 @@
 package org.dunmore.weft.federation.report;
 
-import java.util.BitSet;
-import org.dunmore.weft.federation.peer.Peer;
 import java.util.ArrayList;
-import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.core.crypto.Ed25519;
+import java.util.BitSet;
 import java.util.List;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.wire.Message;
-import org.jspecify.annotations.Nullable;
+import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
+import org.jspecify.annotations.Nullable;
+
 /** Answers one peer's polls and requests for one kind of report. */
 final class ReportSender {
     private final Connection connection;
@@ -38,12 +39,14 @@ final class ReportSender {
         if (hasCompared) {
             return 0;
         }
-        MalformedDataException.requireRule(poll.digests().size() == ReportMessage.BUCKET_COUNT, "the first poll of reports lacks digests");
+        MalformedDataException.requireRule(
+                poll.digests().size() == ReportMessage.BUCKET_COUNT, "the first poll of reports lacks digests");
         hasCompared = true;
         List<Integer> digests = store.computeDigests();
         for (int index = 0; index < store.countReports(); index++) {
             int bucketIndex = ReportStore.getBucketIndex(store.getHeader(index).id());
-            unofferedIndexes.set(index, !digests.get(bucketIndex).equals(poll.digests().get(bucketIndex)));
+            unofferedIndexes.set(
+                    index, !digests.get(bucketIndex).equals(poll.digests().get(bucketIndex)));
         }
         // The servers of a site then fetch different reports first, and exchange them within the site.
         nextIndex = Math.floorMod(connection.getPeer().getNameHash(), store.countReports() + 1);

@@ -1,24 +1,26 @@
 package org.dunmore.weft.federation.report;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.core.crypto.ServerCertificate;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.core.crypto.Sha256;
 import java.util.Collection;
-import org.dunmore.weft.federation.peer.PeerManager;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.core.store.Table;
 import java.util.HashMap;
-import org.dunmore.weft.federation.wire.ReportMessage;
-import java.util.function.IntConsumer;
-import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.core.codec.ByteWriter;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Report;
+import org.dunmore.weft.federation.wire.ReportMessage;
+import org.jspecify.annotations.Nullable;
+
 /** The latest reports of one kind. The heap holds their headers, each with an index that lasts until the process ends. */
 final class ReportStore {
     private final NodeContext context;
@@ -67,11 +69,15 @@ final class ReportStore {
     Report loadReport(int index) {
         Report.Id id = headers.get(index).id();
         Report report = unsavedReports.get(id);
-        return report != null ? report : Report.read(kind, new ByteReader(requireNonNull(context.store().get(createKey(id)))));
+        return report != null
+                ? report
+                : Report.read(
+                        kind, new ByteReader(requireNonNull(context.store().get(createKey(id)))));
     }
 
     /** Returns the latest certificate of the origin of {@code id}, or null if its descriptor has not arrived. */
-    @Nullable ServerCertificate findCertificate(Report.Id id) {
+    @Nullable
+    ServerCertificate findCertificate(Report.Id id) {
         Collection<Peer> knownPeers = peers.getDirectory().getPeers();
         if (namesByHash.size() != knownPeers.size()) {
             knownPeers.forEach(peer -> namesByHash.put(peer.getNameHash(), peer.getName()));
@@ -81,9 +87,14 @@ final class ReportStore {
     }
 
     /** Returns the certificate that {@code header} names, or null if it is unknown, replaced or revoked. */
-    @Nullable ServerCertificate findSigner(Report.Header header) {
+    @Nullable
+    ServerCertificate findSigner(Report.Header header) {
         ServerCertificate certificate = findCertificate(header.id());
-        return certificate != null && certificate.generation() == header.generation() && peers.getDirectory().isCurrent(certificate) ? certificate : null;
+        return certificate != null
+                        && certificate.generation() == header.generation()
+                        && peers.getDirectory().isCurrent(certificate)
+                ? certificate
+                : null;
     }
 
     static int getBucketIndex(Report.Id id) {
@@ -93,8 +104,14 @@ final class ReportStore {
     List<Integer> computeDigests() {
         int[] digests = new int[ReportMessage.BUCKET_COUNT];
         for (Report.Header header : headers) {
-            byte[] fields = header.id().write(new ByteWriter()).writeVarint(header.generation()).writeVarint(header.version()).writeInt(header.bodyHash()).toByteArray();
-            digests[getBucketIndex(header.id())] ^= findSigner(header) == null ? 0 : ByteReader.getInt(Sha256.hash(fields), 0);
+            byte[] fields = header.id()
+                    .write(new ByteWriter())
+                    .writeVarint(header.generation())
+                    .writeVarint(header.version())
+                    .writeInt(header.bodyHash())
+                    .toByteArray();
+            digests[getBucketIndex(header.id())] ^=
+                    findSigner(header) == null ? 0 : ByteReader.getInt(Sha256.hash(fields), 0);
         }
         return Arrays.stream(digests).boxed().toList();
     }
@@ -112,7 +129,8 @@ final class ReportStore {
         if (latest == null || latest.generation() < generation) {
             putReport(Report.createSigned(kind, id, 1, body, context.identity()));
         } else if (latest.generation() == generation && !Arrays.equals(latest.body(), body)) {
-            putReport(Report.createSigned(kind, id, Math.min(latest.version(), Long.MAX_VALUE - 1) + 1, body, context.identity()));
+            putReport(Report.createSigned(
+                    kind, id, Math.min(latest.version(), Long.MAX_VALUE - 1) + 1, body, context.identity()));
         }
     }
 
@@ -124,7 +142,8 @@ final class ReportStore {
 
     void saveReports() {
         if (peers.isStorageAvailable()) {
-            unsavedReports.forEach((id, report) -> context.store().put(createKey(id), report.write(new ByteWriter()).toByteArray()));
+            unsavedReports.forEach((id, report) -> context.store()
+                    .put(createKey(id), report.write(new ByteWriter()).toByteArray()));
             unsavedReports.clear();
         }
     }

@@ -1,13 +1,14 @@
 package org.dunmore.weft.federation.report;
 
 import java.util.BitSet;
-import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.federation.peer.PeerManager;
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Report;
+
 /** What all links share for one kind of report. It limits how often the changes of one origin are offered. */
 final class ReportTopic {
     private static final double REPLACEMENTS_PER_SECOND = 1.0 / 30;
@@ -35,9 +36,14 @@ final class ReportTopic {
         int burst = store.getKind() == Report.Kind.STATUS ? STATUS_REPLACEMENT_BURST : USERS_REPLACEMENT_BURST;
         BitSet indexes = new BitSet();
         for (int index = changedIndexes.nextSetBit(0); index >= 0; index = changedIndexes.nextSetBit(index + 1)) {
-            indexes.set(index, index >= offeredCount || replacementsByOrigin
-                    .computeIfAbsent(store.getHeader(index).id().originHash(), _ -> new TokenBucket(REPLACEMENTS_PER_SECOND, burst))
-                    .tryAcquire(now));
+            indexes.set(
+                    index,
+                    index >= offeredCount
+                            || replacementsByOrigin
+                                    .computeIfAbsent(
+                                            store.getHeader(index).id().originHash(),
+                                            _ -> new TokenBucket(REPLACEMENTS_PER_SECOND, burst))
+                                    .tryAcquire(now));
         }
         offeredCount = store.countReports();
         changedIndexes.andNot(indexes);

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.report;
 
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+
 /**
  * What a server reports of its own condition.
  *
@@ -13,11 +14,14 @@ public record ServerHealth(long backlogEventCount, long diskFreeMebibytes, int d
 
     /** How many recent findings of disk damage have each outcome. */
     public record Damage(int repaired, int damaged, int lost) {
- public static final Damage NONE = new Damage(0, 0, 0);
-}
+        public static final Damage NONE = new Damage(0, 0, 0);
+    }
 
     static ServerHealth read(ByteReader reader) {
-        return new ServerHealth(reader.readVarlong(), reader.readVarlong(), reader.readVarint(MAX_DISK_HOURS, "disk hours"),
+        return new ServerHealth(
+                reader.readVarlong(),
+                reader.readVarlong(),
+                reader.readVarint(MAX_DISK_HOURS, "disk hours"),
                 new Damage(reader.readVarint(), reader.readVarint(), reader.readVarint()));
     }
 

@@ -1,14 +1,16 @@
 package org.dunmore.weft.federation.report;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
-import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.wire.Report;
-import org.dunmore.weft.federation.wire.Release;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.wire.Release;
+import org.dunmore.weft.federation.wire.Report;
+import org.jspecify.annotations.Nullable;
+
 /** Decides when this server signs a new status report. Every server pays for each one, so a mere drift is reported rarely. */
 final class StatusPublisher {
     private static final double CONDITION_CHANGES_PER_SECOND = 1.0 / 600;
@@ -29,14 +31,21 @@ final class StatusPublisher {
     }
 
     void recordHealth(ServerHealth sample, long now) {
-        if (health == null || (sample.hasOtherConditions(health) ? conditionChanges.tryAcquire(now) : sample.hasOtherQuantities(health) && quantityChanges.tryAcquire(now))) {
+        if (health == null
+                || (sample.hasOtherConditions(health)
+                        ? conditionChanges.tryAcquire(now)
+                        : sample.hasOtherQuantities(health) && quantityChanges.tryAcquire(now))) {
             health = sample;
         }
     }
 
     /** Also replaces an own report that a peer has returned after a restore. */
     void publishStatus(Stream<Peer> neighbors) {
-        int[] hashes = neighbors.limit(StatusReport.MAX_NEIGHBORS).mapToInt(peer -> (int) peer.getNameHash()).sorted().toArray();
+        int[] hashes = neighbors
+                .limit(StatusReport.MAX_NEIGHBORS)
+                .mapToInt(peer -> (int) peer.getNameHash())
+                .sorted()
+                .toArray();
         byte[] body = new StatusReport(Release.CURRENT, requireNonNull(health), hashes).encodeBody();
         if (!Arrays.equals(body, publishedBody) || !Objects.equals(publishedHeader, store.findHeader(id))) {
             store.publishBody(id, body);

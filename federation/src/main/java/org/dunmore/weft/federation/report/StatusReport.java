@@ -1,11 +1,12 @@
 package org.dunmore.weft.federation.report;
 
-import org.dunmore.weft.core.codec.ByteReader;
 import java.util.Arrays;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.wire.Release;
-import org.dunmore.weft.core.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The body of a status report.
  *
@@ -18,8 +19,13 @@ record StatusReport(Release release, ServerHealth health, int[] neighborHashes) 
     static @Nullable StatusReport decodeBody(byte[] body) {
         ByteReader reader = new ByteReader(body);
         try {
-            return new StatusReport(Release.read(reader), ServerHealth.read(reader),
-                    reader.readList(MAX_NEIGHBORS, "neighbor count", ByteReader::readInt).stream().mapToInt(Integer::intValue).sorted().toArray());
+            return new StatusReport(
+                    Release.read(reader),
+                    ServerHealth.read(reader),
+                    reader.readList(MAX_NEIGHBORS, "neighbor count", ByteReader::readInt).stream()
+                            .mapToInt(Integer::intValue)
+                            .sorted()
+                            .toArray());
         } catch (MalformedDataException _) {
             return null;
         }

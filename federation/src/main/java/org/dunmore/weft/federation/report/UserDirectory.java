@@ -1,7 +1,8 @@
 package org.dunmore.weft.federation.report;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
+
 /** The user lists of all servers, as far as they have arrived. Reading them needs no connection. */
 public interface UserDirectory {
     /** Replaces the list that other servers get of this one. */

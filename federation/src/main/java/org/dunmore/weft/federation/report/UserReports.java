@@ -1,16 +1,17 @@
 package org.dunmore.weft.federation.report;
 
-import org.dunmore.weft.federation.runtime.NodeContext;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.federation.wire.Report;
-import java.util.function.BiConsumer;
 import org.dunmore.weft.federation.peer.PeerManager;
-import java.util.Objects;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.Report;
 import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
-import java.util.stream.IntStream;
-import java.util.List;
+
 /** Reads the stored user reports, and keeps this server's own equal to its latest list. */
 final class UserReports implements UserDirectory {
     private static final int MAX_PUBLISHED_PARTS_PER_STEP = 16;
@@ -50,7 +51,8 @@ final class UserReports implements UserDirectory {
         if (signer == null || header.id().originHash() == ownHash) {
             return;
         }
-        for (ListedUser user : UserLists.decodeBody(topic.store.loadReport(index).body())) {
+        for (ListedUser user :
+                UserLists.decodeBody(topic.store.loadReport(index).body())) {
             String userId = "@" + user.localpart() + ":" + signer.name();
             if (!user.localpart().contains(":") && Identifiers.isUserId(userId)) {
                 visitor.accept(userId, user.displayName());
@@ -62,8 +64,10 @@ final class UserReports implements UserDirectory {
         if (ownParts == null || uncheckedParts.isEmpty() || !topic.store.acceptsReports()) {
             return;
         }
-        for (int partIndex : uncheckedParts.stream().limit(MAX_PUBLISHED_PARTS_PER_STEP).toArray()) {
-            topic.store.publishBody(new Report.Id(ownHash, partIndex), UserLists.encodeBody(getPart(ownParts, partIndex)));
+        for (int partIndex :
+                uncheckedParts.stream().limit(MAX_PUBLISHED_PARTS_PER_STEP).toArray()) {
+            topic.store.publishBody(
+                    new Report.Id(ownHash, partIndex), UserLists.encodeBody(getPart(ownParts, partIndex)));
             uncheckedParts.clear(partIndex);
         }
     }

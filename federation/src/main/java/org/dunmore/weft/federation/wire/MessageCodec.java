@@ -348,7 +348,8 @@ public final class MessageCodec {
             case 88, 89, 90, 91, 92, 93, 94, 95, 96 -> new Message.ServerLog(LogCodec.decode(type, in));
             case 176, 177, 178, 179, 180, 181, 182, 183, 184 -> new Message.Mailbox(MailboxCodec.decode(type, in));
             case ReceiptCodec.DIGEST, ReceiptCodec.INVENTORY, ReceiptCodec.BATCH -> ReceiptCodec.decode(type, in);
-            case ReportCodec.SELECTION, ReportCodec.POLL, ReportCodec.OFFER, ReportCodec.REQUEST, ReportCodec.BATCH -> ReportCodec.decode(type, in);
+            case ReportCodec.SELECTION, ReportCodec.POLL, ReportCodec.OFFER, ReportCodec.REQUEST, ReportCodec.BATCH ->
+                ReportCodec.decode(type, in);
             case 112 ->
                 new Message.Pull(
                         RoomId.read(in),

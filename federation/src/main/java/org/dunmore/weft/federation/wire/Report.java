@@ -1,14 +1,16 @@
 package org.dunmore.weft.federation.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.dunmore.weft.core.crypto.ServerIdentity;
+
+import java.util.Comparator;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Ed25519;
+import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import org.dunmore.weft.core.crypto.Ed25519;
-import org.dunmore.weft.core.codec.ByteWriter;
+
 /** A server's signed statement about itself, which every server stores (docs/reports.md). */
 public record Report(Id id, int generation, long version, byte[] body, byte[] signature) {
     public static final int MAX_BODY_BYTES = 16_384;
@@ -50,14 +52,25 @@ public record Report(Id id, int generation, long version, byte[] body, byte[] si
     /** Describes a report without its body. */
     public record Header(Id id, int generation, long version, int bodyHash, int bodyLength) {
         /** The hash breaks the tie if a restored server signs a version twice. */
-        private static final Comparator<Header> ORDER = Comparator.comparingInt(Header::generation).thenComparingLong(Header::version).thenComparingInt(Header::bodyHash);
+        private static final Comparator<Header> ORDER = Comparator.comparingInt(Header::generation)
+                .thenComparingLong(Header::version)
+                .thenComparingInt(Header::bodyHash);
 
         static Header read(Kind kind, ByteReader reader) {
-            return new Header(Id.read(kind, reader), reader.readVarint(), reader.readVarlong(), reader.readInt(), reader.readVarint(MAX_BODY_BYTES, "body length"));
+            return new Header(
+                    Id.read(kind, reader),
+                    reader.readVarint(),
+                    reader.readVarlong(),
+                    reader.readInt(),
+                    reader.readVarint(MAX_BODY_BYTES, "body length"));
         }
 
         void write(ByteWriter writer) {
-            id.write(writer).writeVarint(generation).writeVarint(version).writeInt(bodyHash).writeVarint(bodyLength);
+            id.write(writer)
+                    .writeVarint(generation)
+                    .writeVarint(version)
+                    .writeInt(bodyHash)
+                    .writeVarint(bodyLength);
         }
 
         public boolean supersedesHeader(@Nullable Header other) {
@@ -67,11 +80,17 @@ public record Report(Id id, int generation, long version, byte[] body, byte[] si
 
     public static Report createSigned(Kind kind, Id id, long version, byte[] body, ServerIdentity identity) {
         Report unsigned = new Report(id, identity.certificate().generation(), version, body, new byte[0]);
-        return new Report(id, unsigned.generation, version, body, identity.signingKey().sign(unsigned.getSignedBytes(kind)));
+        return new Report(
+                id, unsigned.generation, version, body, identity.signingKey().sign(unsigned.getSignedBytes(kind)));
     }
 
     public static Report read(Kind kind, ByteReader reader) {
-        return new Report(Id.read(kind, reader), reader.readVarint(), reader.readVarlong(), reader.readSizedBytes(MAX_BODY_BYTES, "body length"), reader.readBytes(Ed25519.SIGNATURE_BYTES));
+        return new Report(
+                Id.read(kind, reader),
+                reader.readVarint(),
+                reader.readVarlong(),
+                reader.readSizedBytes(MAX_BODY_BYTES, "body length"),
+                reader.readBytes(Ed25519.SIGNATURE_BYTES));
     }
 
     public ByteWriter write(ByteWriter writer) {
@@ -91,6 +110,7 @@ public record Report(Id id, int generation, long version, byte[] body, byte[] si
     }
 
     private byte[] getSignedBytes(Kind kind) {
-        return writeFields(kind.write(new ByteWriter().writeBytes(SIGNATURE_CONTEXT))).toByteArray();
+        return writeFields(kind.write(new ByteWriter().writeBytes(SIGNATURE_CONTEXT)))
+                .toByteArray();
     }
 }

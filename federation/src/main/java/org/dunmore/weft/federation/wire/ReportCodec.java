@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.wire;
 
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+
 /** The encodings of {@link Message.Reports}. */
 final class ReportCodec {
     static final int SELECTION = 240;
@@ -15,9 +16,15 @@ final class ReportCodec {
     static void encode(ReportMessage message, ByteWriter out) {
         switch (message) {
             case ReportMessage.Selection m -> out.writeByte(SELECTION).writeBoolean(m.selected());
-            case ReportMessage.Poll m -> m.kind().write(out.writeByte(POLL)).writeList(m.digests(), (digest, _) -> out.writeInt(digest));
-            case ReportMessage.Offer m -> m.kind().write(out.writeByte(OFFER)).writeList(m.headers(), Report.Header::write).writeBoolean(m.hasMore());
-            case ReportMessage.Request m -> m.kind().write(out.writeByte(REQUEST)).writeList(m.ids(), Report.Id::write);
+            case ReportMessage.Poll m ->
+                m.kind().write(out.writeByte(POLL)).writeList(m.digests(), (digest, _) -> out.writeInt(digest));
+            case ReportMessage.Offer m ->
+                m.kind()
+                        .write(out.writeByte(OFFER))
+                        .writeList(m.headers(), Report.Header::write)
+                        .writeBoolean(m.hasMore());
+            case ReportMessage.Request m ->
+                m.kind().write(out.writeByte(REQUEST)).writeList(m.ids(), Report.Id::write);
             case ReportMessage.Batch m -> m.kind().write(out.writeByte(BATCH)).writeList(m.reports(), Report::write);
         }
     }
@@ -36,9 +43,16 @@ final class ReportCodec {
     private static ReportMessage readTransfer(int type, Report.Kind kind, ByteReader in) {
         int maxCount = ReportMessage.MAX_REPORTS;
         return switch (type) {
-            case POLL -> new ReportMessage.Poll(kind, in.readList(ReportMessage.BUCKET_COUNT, "digest count", ByteReader::readInt));
-            case OFFER -> new ReportMessage.Offer(kind, in.readList(maxCount, "header count", _ -> Report.Header.read(kind, in)), in.readBoolean());
-            case REQUEST -> new ReportMessage.Request(kind, in.readList(maxCount, "ID count", _ -> Report.Id.read(kind, in)));
+            case POLL ->
+                new ReportMessage.Poll(
+                        kind, in.readList(ReportMessage.BUCKET_COUNT, "digest count", ByteReader::readInt));
+            case OFFER ->
+                new ReportMessage.Offer(
+                        kind,
+                        in.readList(maxCount, "header count", _ -> Report.Header.read(kind, in)),
+                        in.readBoolean());
+            case REQUEST ->
+                new ReportMessage.Request(kind, in.readList(maxCount, "ID count", _ -> Report.Id.read(kind, in)));
             default -> new ReportMessage.Batch(kind, in.readList(maxCount, "report count", _ -> Report.read(kind, in)));
         };
     }

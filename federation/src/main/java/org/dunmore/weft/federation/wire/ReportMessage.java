@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.wire;
 
 import java.util.List;
+
 /** The body of a {@link Message.Reports}. docs/reports.md defines each. */
 public sealed interface ReportMessage {
     String FEATURE = "reports";

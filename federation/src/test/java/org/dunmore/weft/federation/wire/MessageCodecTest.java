@@ -158,11 +158,13 @@ class MessageCodecTest {
             new Message.ErasureReceipt(room, id, true, new ErasureProof(new byte[64], bytes)),
             new Receipt(room, id, true, List.of(id)),
             new RemovalHint(room, "west.test"),
-new Message.Reports(new ReportMessage.Selection(true)),
-new Message.Reports(new ReportMessage.Poll(Report.Kind.STATUS, List.of(1, -2))),
-new Message.Reports(new ReportMessage.Offer(Report.Kind.USERS, List.of(new Report.Header(new Report.Id(-5, 900), 1, 2, -3, 4)), true)),
-new Message.Reports(new ReportMessage.Request(Report.Kind.USERS, List.of(new Report.Id(-5, 900)))),
-new Message.Reports(new ReportMessage.Batch(Report.Kind.STATUS, List.of(new Report(new Report.Id(5, 0), 1, 2, bytes, new byte[64])))),
+            new Message.Reports(new ReportMessage.Selection(true)),
+            new Message.Reports(new ReportMessage.Poll(Report.Kind.STATUS, List.of(1, -2))),
+            new Message.Reports(new ReportMessage.Offer(
+                    Report.Kind.USERS, List.of(new Report.Header(new Report.Id(-5, 900), 1, 2, -3, 4)), true)),
+            new Message.Reports(new ReportMessage.Request(Report.Kind.USERS, List.of(new Report.Id(-5, 900)))),
+            new Message.Reports(new ReportMessage.Batch(
+                    Report.Kind.STATUS, List.of(new Report(new Report.Id(5, 0), 1, 2, bytes, new byte[64])))),
             new Message.NearMembersQuery(room, 7, "@ana:a.example"),
             new HoldersQuery(room, 6, id, 500, 7));
 

@@ -1,7 +1,5 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.federation.report.ServerHealth;
-import org.dunmore.weft.federation.report.ListedUser;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -25,6 +23,8 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.compression.BatchingProtocol;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.relay.TlsSession;
+import org.dunmore.weft.federation.report.ListedUser;
+import org.dunmore.weft.federation.report.ServerHealth;
 import org.dunmore.weft.server.ThreadCoroutine;
 
 /** One run of a server, from a start to a crash: the production {@link Node}, and the driver of its effects. */
@@ -89,7 +89,8 @@ public final class ServerProcess implements TimeSource {
             node.getServerLog().startReplication();
         }
         if (simulation.reportsEnabled) {
-            node.getReports().recordHealth(new ServerHealth(0, 30_000, ServerHealth.MAX_DISK_HOURS, ServerHealth.Damage.NONE));
+            node.getReports()
+                    .recordHealth(new ServerHealth(0, 30_000, ServerHealth.MAX_DISK_HOURS, ServerHealth.Damage.NONE));
             node.getUserDirectory().publishUsers(List.of(new ListedUser("user", "User of " + server)));
         }
         if (simulation.mailboxHandlerFactory != null) {

@@ -1,19 +1,20 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
+
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import org.dunmore.weft.federation.report.ListedUser;
-import java.util.stream.Stream;
-import org.dunmore.weft.federation.report.ReportedServer;
-import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import java.util.Map;
-import org.dunmore.weft.federation.report.UserDirectory;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.federation.report.ListedUser;
+import org.dunmore.weft.federation.report.ReportedServer;
 import org.dunmore.weft.federation.report.ReportedServer.Contact;
+import org.dunmore.weft.federation.report.UserDirectory;
 
 /** Sites of equal size on satellite links of 1 Mbit/s, whose servers share no room and have skewed clocks. */
 final class ReportFixture {
@@ -52,7 +53,10 @@ final class ReportFixture {
 
     /** Returns users whose names are random letters, which compress less than real ones. */
     List<ListedUser> createUsers(int count) {
-        return Stream.generate(() -> drawWord() + " " + drawWord()).limit(count).map(name -> new ListedUser(name.replace(' ', '.'), name.toUpperCase(Locale.ROOT))).toList();
+        return Stream.generate(() -> drawWord() + " " + drawWord())
+                .limit(count)
+                .map(name -> new ListedUser(name.replace(' ', '.'), name.toUpperCase(Locale.ROOT)))
+                .toList();
     }
 
     long startServers() {
@@ -65,11 +69,15 @@ final class ReportFixture {
     }
 
     boolean hasContact(List<SimulatedServer> observers, List<SimulatedServer> subjects, Contact expected) {
-        return observers.stream().map(observer -> observer.getNode().getReports().getServersByName())
-                .allMatch(reports -> subjects.stream().map(subject -> reports.get(subject.getName())).allMatch(report -> report != null && report.contact() == expected));
+        return observers.stream()
+                .map(observer -> observer.getNode().getReports().getServersByName())
+                .allMatch(reports -> subjects.stream()
+                        .map(subject -> reports.get(subject.getName()))
+                        .allMatch(report -> report != null && report.contact() == expected));
     }
 
-    long awaitContact(List<SimulatedServer> observers, List<SimulatedServer> subjects, Contact expected, long timeoutMillis) {
+    long awaitContact(
+            List<SimulatedServer> observers, List<SimulatedServer> subjects, Contact expected, long timeoutMillis) {
         return waitUntil(() -> hasContact(observers, subjects, expected), timeoutMillis);
     }
 
@@ -77,7 +85,9 @@ final class ReportFixture {
     long waitUntil(BooleanSupplier condition, long timeoutMillis) {
         long elapsedMillis = 0;
         for (; !condition.getAsBoolean(); elapsedMillis += 1000) {
-            assertThat(elapsedMillis).as("milliseconds until the condition holds").isLessThan(timeoutMillis);
+            assertThat(elapsedMillis)
+                    .as("milliseconds until the condition holds")
+                    .isLessThan(timeoutMillis);
             simulation.runFor(1000);
         }
         return elapsedMillis;
@@ -87,14 +97,21 @@ final class ReportFixture {
     long[] measureBitRates(int seconds) {
         long[] startBytes = servers.stream().mapToLong(this::countBytes).toArray();
         simulation.runFor(seconds * 1000L);
-        return servers.stream().mapToLong(server -> (countBytes(server) - startBytes[server.getIndex()]) * Byte.SIZE / seconds).toArray();
+        return servers.stream()
+                .mapToLong(server -> (countBytes(server) - startBytes[server.getIndex()]) * Byte.SIZE / seconds)
+                .toArray();
     }
 
     private long countBytes(SimulatedServer server) {
-        return simulation.getNetwork().countBytes(List.of(server), servers) + simulation.getNetwork().countBytes(servers, List.of(server));
+        return simulation.getNetwork().countBytes(List.of(server), servers)
+                + simulation.getNetwork().countBytes(servers, List.of(server));
     }
 
     private String drawWord() {
-        return simulation.getRandom().ints(6, 'a', 'z' + 1).mapToObj(Character::toString).collect(Collectors.joining());
+        return simulation
+                .getRandom()
+                .ints(6, 'a', 'z' + 1)
+                .mapToObj(Character::toString)
+                .collect(Collectors.joining());
     }
 }

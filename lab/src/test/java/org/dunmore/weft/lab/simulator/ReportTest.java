@@ -1,26 +1,27 @@
 package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.function.UnaryOperator;
-import org.dunmore.weft.federation.wire.ReportMessage;
-import java.util.List;
-import java.util.Arrays;
-import org.dunmore.weft.federation.wire.Message;
-import org.dunmore.weft.federation.report.ServerHealth;
-import org.dunmore.weft.federation.report.ListedUser;
-import java.util.ArrayList;
-import org.dunmore.weft.federation.report.ReportedServer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.dunmore.weft.federation.ForwardingProtocol;
-import org.dunmore.weft.federation.wire.MessageCodec;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.dunmore.weft.federation.Effect;
 import static org.dunmore.weft.lab.simulator.ReportFixture.findReport;
 import static org.dunmore.weft.lab.simulator.ReportFixture.getNamesByUserId;
 import static org.dunmore.weft.lab.simulator.ReportFixture.publishUsers;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.dunmore.weft.federation.Effect;
+import org.dunmore.weft.federation.ForwardingProtocol;
+import org.dunmore.weft.federation.report.ListedUser;
+import org.dunmore.weft.federation.report.ReportedServer;
 import org.dunmore.weft.federation.report.ReportedServer.Contact;
+import org.dunmore.weft.federation.report.ServerHealth;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.Report;
+import org.dunmore.weft.federation.wire.ReportMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Status reports and user lists among servers that share no room. */
 class ReportTest {
@@ -41,9 +42,14 @@ class ReportTest {
 
         fixture.simulation.getNetwork().cutGroups(camp, others);
 
-        fixture.waitUntil(() -> fixture.hasContact(others, camp, Contact.UNREACHABLE) && fixture.hasContact(camp, others, Contact.UNREACHABLE)
-                && fixture.hasContact(others, others, Contact.REACHABLE) && fixture.hasContact(camp, camp, Contact.REACHABLE), TIMEOUT_MILLIS);
-        assertThat(findReport(others.getFirst(), camp.getFirst()).lastContactMillis()).isBetween(cutMillis, cutMillis + TIMEOUT_MILLIS);
+        fixture.waitUntil(
+                () -> fixture.hasContact(others, camp, Contact.UNREACHABLE)
+                        && fixture.hasContact(camp, others, Contact.UNREACHABLE)
+                        && fixture.hasContact(others, others, Contact.REACHABLE)
+                        && fixture.hasContact(camp, camp, Contact.REACHABLE),
+                TIMEOUT_MILLIS);
+        assertThat(findReport(others.getFirst(), camp.getFirst()).lastContactMillis())
+                .isBetween(cutMillis, cutMillis + TIMEOUT_MILLIS);
         fixture.simulation.runFor(IDLE_MILLIS);
         fixture.simulation.getNetwork().healNetwork();
         fixture.awaitContact(fixture.servers, fixture.servers, Contact.REACHABLE, TIMEOUT_MILLIS);
@@ -79,7 +85,10 @@ class ReportTest {
         int otherUserCount = fixture.servers.size() - 2;
         publishUsers(subject, fixture.createUsers(300));
         subject.getProcess().runTask(() -> subject.getNode().getReports().recordHealth(FULL_DISK));
-        fixture.waitUntil(() -> getNamesByUserId(observer).size() == otherUserCount + 300 && findReport(observer, subject).health().equals(FULL_DISK), TIMEOUT_MILLIS);
+        fixture.waitUntil(
+                () -> getNamesByUserId(observer).size() == otherUserCount + 300
+                        && findReport(observer, subject).health().equals(FULL_DISK),
+                TIMEOUT_MILLIS);
 
         subject.kill();
         switch (loss) {
@@ -90,25 +99,35 @@ class ReportTest {
         subject.start();
         publishUsers(subject, List.of());
 
-        fixture.waitUntil(() -> getNamesByUserId(observer).size() == otherUserCount
-                && fixture.hasContact(fixture.servers, fixture.servers, Contact.REACHABLE)
-                && !findReport(observer, subject).health().equals(FULL_DISK), TIMEOUT_MILLIS);
+        fixture.waitUntil(
+                () -> getNamesByUserId(observer).size() == otherUserCount
+                        && fixture.hasContact(fixture.servers, fixture.servers, Contact.REACHABLE)
+                        && !findReport(observer, subject).health().equals(FULL_DISK),
+                TIMEOUT_MILLIS);
     }
 
     @Test
     void upgradedServersFindEachOtherAmongServersOfThePreviousRelease() {
         ReportFixture fixture = new ReportFixture(1, 10, 3);
         List<SimulatedServer> upgraded = fixture.simulation.selectServers(0, 10, 17, 23, 29);
-        fixture.listOthers(upgraded).forEach(server -> rewriteOutput(server, message -> switch (message) {
-            case Message.Hello hello -> new Message.Hello(hello.features().stream().filter(name -> !name.equals(ReportMessage.FEATURE)).toList(), hello.siteName());
-            case Message.Reports _ -> new Message.Ping();
-            default -> message;
-        }));
+        fixture.listOthers(upgraded)
+                .forEach(server -> rewriteOutput(server, message -> switch (message) {
+                    case Message.Hello hello ->
+                        new Message.Hello(
+                                hello.features().stream()
+                                        .filter(name -> !name.equals(ReportMessage.FEATURE))
+                                        .toList(),
+                                hello.siteName());
+                    case Message.Reports _ -> new Message.Ping();
+                    default -> message;
+                }));
         fixture.simulation.startServers();
         fixture.simulation.runFor(IDLE_MILLIS);
 
         for (int minute = 0; minute < 30; minute++) {
-            assertThat(fixture.hasContact(upgraded, upgraded, Contact.REACHABLE)).as("contact in minute %d", minute).isTrue();
+            assertThat(fixture.hasContact(upgraded, upgraded, Contact.REACHABLE))
+                    .as("contact in minute %d", minute)
+                    .isTrue();
             fixture.simulation.runFor(60_000);
         }
     }
@@ -123,7 +142,10 @@ class ReportTest {
             if (!(message instanceof Message.Reports(ReportMessage.Batch batch))) {
                 return message;
             }
-            List<Report> reports = batch.reports().stream().map(report -> new Report(report.id(), report.generation(), Long.MAX_VALUE, new byte[1], report.signature())).toList();
+            List<Report> reports = batch.reports().stream()
+                    .map(report -> new Report(
+                            report.id(), report.generation(), Long.MAX_VALUE, new byte[1], report.signature()))
+                    .toList();
             forgeries.addAll(reports);
             return new Message.Reports(new ReportMessage.Batch(batch.kind(), reports));
         });
@@ -147,7 +169,8 @@ class ReportTest {
 
         assertThat(fixture.measureBitRates(3600)[metered.getIndex()]).isLessThan(300);
         assertThat(getNamesByUserId(metered)).hasSizeGreaterThan(formerCount);
-        assertThat(fixture.hasContact(fixture.servers, fixture.servers, Contact.REACHABLE)).isTrue();
+        assertThat(fixture.hasContact(fixture.servers, fixture.servers, Contact.REACHABLE))
+                .isTrue();
     }
 
     @Test
@@ -158,7 +181,10 @@ class ReportTest {
         fixture.simulation.repeatAction(2000, () -> publishUsers(flooder, fixture.createUsers(250)));
         fixture.simulation.runFor(3 * IDLE_MILLIS);
 
-        assertThat(Arrays.stream(fixture.measureBitRates(600), 0, flooder.getIndex()).max().orElseThrow()).isLessThan(8000);
+        assertThat(Arrays.stream(fixture.measureBitRates(600), 0, flooder.getIndex())
+                        .max()
+                        .orElseThrow())
+                .isLessThan(8000);
         publishUsers(fixture.servers.get(5), List.of(new ListedUser("amal", "أمل")));
         fixture.waitUntil(() -> getNamesByUserId(fixture.servers.getFirst()).containsValue("أمل"), IDLE_MILLIS);
     }
@@ -174,10 +200,16 @@ class ReportTest {
         server.setProtocolWrapper(process -> new ForwardingProtocol(process.getNode()) {
             @Override
             public List<Effect> drainEffects() {
-                return delegate.drainEffects().stream().map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
-                        // Padding keeps the node's count of unsent bytes right.
-                        ? new Effect.Send(connectionId, padFrame(MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))), frame.length))
-                        : effect).toList();
+                return delegate.drainEffects().stream()
+                        .map(effect -> effect instanceof Effect.Send(long connectionId, byte[] frame)
+                                // Padding keeps the node's count of unsent bytes right.
+                                ? new Effect.Send(
+                                        connectionId,
+                                        padFrame(
+                                                MessageCodec.encode(rewriter.apply(MessageCodec.decode(frame))),
+                                                frame.length))
+                                : effect)
+                        .toList();
             }
 
             @Override

@@ -96,7 +96,11 @@ public final class AdminApi {
                 _ -> Response.fromJson(
                         ServerStatus.MAPPER.writeValueAsBytes(ServerStatus.collectStatus(context, clock))));
         api.addPage("/", _ -> StatusPage.renderOverview(ServerStatus.collectStatus(context, clock)));
-        api.addRoute("GET", "/federation", _ -> Response.fromJson(ServerStatus.MAPPER.writeValueAsBytes(FederationOverview.collectOverview(context))));
+        api.addRoute(
+                "GET",
+                "/federation",
+                _ -> Response.fromJson(
+                        ServerStatus.MAPPER.writeValueAsBytes(FederationOverview.collectOverview(context))));
         api.addPage("/federation", _ -> StatusPage.renderFederation(FederationOverview.collectOverview(context)));
         api.addPage("/rooms/{roomId}", request -> StatusPage.renderRoom(rooms.findRoom(request)));
         api.router.addRoute("GET", "/status.css", _ -> StatusPage.loadStyleSheet());

@@ -33,7 +33,9 @@ public record AdminContext(
     }
 
     long countPendingEvents() {
-        return server.rooms().getRooms().stream().mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount()).sum();
+        return server.rooms().getRooms().stream()
+                .mapToLong(room -> node.getRoomStatus(room.getId()).pendingEventCount())
+                .sum();
     }
 
     long measureMediaFreeBytes() {

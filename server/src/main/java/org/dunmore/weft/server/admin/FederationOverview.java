@@ -1,26 +1,34 @@
 package org.dunmore.weft.server.admin;
 
 import static java.util.Objects.requireNonNull;
-import org.dunmore.weft.server.client.status.Reachability;
+
 import java.util.ArrayList;
-import org.dunmore.weft.federation.report.ServerHealth;
-import org.dunmore.weft.server.config.ServerConfig;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.report.ReportExchange;
-import java.util.Comparator;
+import org.dunmore.weft.federation.report.ReportedServer;
+import org.dunmore.weft.federation.report.ReportedServer.Contact;
+import org.dunmore.weft.federation.report.ServerHealth;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.dunmore.weft.federation.wire.Release;
-import org.dunmore.weft.federation.report.ReportedServer;
-import java.util.Map;
-import java.util.List;
-import org.dunmore.weft.federation.report.ReportedServer.Contact;
+import org.dunmore.weft.server.client.status.Reachability;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.jspecify.annotations.Nullable;
 
 /** The content of the federation page and of {@code GET /federation}. docs/admin-api.md defines the fields. */
 public record FederationOverview(long time, boolean upToDate, List<ServerRow> servers) {
     /** One server. Without a status report, {@code health} is null. */
-    public record ServerRow(String name, String site, boolean metered, @Nullable String release, Contact contact, @Nullable Long lastContactMs, @Nullable ServerHealth health) {
+    public record ServerRow(
+            String name,
+            String site,
+            boolean metered,
+            @Nullable String release,
+            Contact contact,
+            @Nullable Long lastContactMs,
+            @Nullable ServerHealth health) {
         boolean hasFewDiskDaysLeft() {
             return health != null && health.diskHoursLeft() < 24 * ServerStatus.LOW_DISK_DAYS;
         }
@@ -45,7 +53,13 @@ public record FederationOverview(long time, boolean upToDate, List<ServerRow> se
         long now = context.server().time().getWallMillis();
         ServerConfig.Federation settings = context.server().config().federation();
         List<ServerRow> rows = new ArrayList<>();
-        rows.add(new ServerRow(context.server().serverName(), settings.site(), settings.metered(), Release.CURRENT.toString(), Contact.REACHABLE, now,
+        rows.add(new ServerRow(
+                context.server().serverName(),
+                settings.site(),
+                settings.metered(),
+                Release.CURRENT.toString(),
+                Contact.REACHABLE,
+                now,
                 HealthSampler.measureHealth(context, context.countPendingEvents())));
         for (PeerStatus peer : context.node().getPeerStatuses()) {
             Descriptor descriptor = peer.descriptor();
@@ -55,16 +69,27 @@ public record FederationOverview(long time, boolean upToDate, List<ServerRow> se
             ReportedServer reported = reportedServers.get(peer.name());
             Long lastContactMillis = sample.unreachableSince().get(peer.name());
             Contact contact = lastContactMillis == null ? Contact.UNKNOWN : Contact.UNREACHABLE;
-            if (sample.reachable().contains(peer.name()) || (reported != null && reported.contact() == Contact.REACHABLE)) {
+            if (sample.reachable().contains(peer.name())
+                    || (reported != null && reported.contact() == Contact.REACHABLE)) {
                 contact = Contact.REACHABLE;
                 lastContactMillis = now;
             } else if (reported != null) {
                 contact = contact == Contact.UNKNOWN ? reported.contact() : contact;
-                lastContactMillis = reported.lastContactMillis() == null ? lastContactMillis : reported.lastContactMillis();
+                lastContactMillis =
+                        reported.lastContactMillis() == null ? lastContactMillis : reported.lastContactMillis();
             }
             // A connection shows the present release, also after a downgrade to one that signs no report.
-            String release = reported == null || peer.connected() ? ServerStatus.findRelease(peer, context) : reported.release().toString();
-            rows.add(new ServerRow(peer.name(), descriptor.site(), descriptor.metered(), release, contact, lastContactMillis, reported == null ? null : reported.health()));
+            String release = reported == null || peer.connected()
+                    ? ServerStatus.findRelease(peer, context)
+                    : reported.release().toString();
+            rows.add(new ServerRow(
+                    peer.name(),
+                    descriptor.site(),
+                    descriptor.metered(),
+                    release,
+                    contact,
+                    lastContactMillis,
+                    reported == null ? null : reported.health()));
         }
         rows.sort(Comparator.comparing((ServerRow row) -> row.contact() != Contact.UNREACHABLE)
                 .thenComparing(row -> !row.hasDamage() && !row.hasFewDiskDaysLeft())
@@ -76,11 +101,16 @@ public record FederationOverview(long time, boolean upToDate, List<ServerRow> se
 
     /** Returns the names of the servers with {@code contact}. */
     public List<String> listNames(Contact contact) {
-        return servers.stream().filter(row -> row.contact() == contact).map(ServerRow::name).toList();
+        return servers.stream()
+                .filter(row -> row.contact() == contact)
+                .map(ServerRow::name)
+                .toList();
     }
 
     /** Omits the servers whose release is unknown. */
     Map<String, String> getReleasesByServer() {
-        return servers.stream().filter(row -> row.release() != null).collect(Collectors.toMap(ServerRow::name, row -> requireNonNull(row.release())));
+        return servers.stream()
+                .filter(row -> row.release() != null)
+                .collect(Collectors.toMap(ServerRow::name, row -> requireNonNull(row.release())));
     }
 }

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.admin;
 
-import org.dunmore.weft.server.client.status.Reachability;
-import org.dunmore.weft.federation.report.ReportedServer;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -16,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.Room;
@@ -25,7 +22,8 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
-import org.dunmore.weft.federation.wire.Release;
+import org.dunmore.weft.federation.report.ReportedServer;
+import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.storage.GroupCommitter;
 import org.dunmore.weft.server.transport.TransportCounters;
@@ -62,8 +60,18 @@ final class Metrics {
         Reachability.Sample sample = context.clientApi().getReachability().sampleServers();
         FederationOverview overview = FederationOverview.collectOverview(context, sample);
         addReleases(overview.getReleasesByServer());
-        addGauge("servers_low_on_disk", "Servers of the federation whose disk is full, or will be within 14 days", overview.servers().stream().filter(FederationOverview.ServerRow::hasFewDiskDaysLeft).count());
-        addGauge("servers_damaged", "Servers of the federation with recent disk damage", overview.servers().stream().filter(FederationOverview.ServerRow::hasDamage).count());
+        addGauge(
+                "servers_low_on_disk",
+                "Servers of the federation whose disk is full, or will be within 14 days",
+                overview.servers().stream()
+                        .filter(FederationOverview.ServerRow::hasFewDiskDaysLeft)
+                        .count());
+        addGauge(
+                "servers_damaged",
+                "Servers of the federation with recent disk damage",
+                overview.servers().stream()
+                        .filter(FederationOverview.ServerRow::hasDamage)
+                        .count());
         addGauge("peers_known", "Other servers of the federation", peers.size());
         addGauge(
                 "peers_connected",
@@ -72,7 +80,11 @@ final class Metrics {
         addGauge(
                 "peers_unreachable",
                 "Servers that are out of contact, directly and through others",
-                Stream.concat(sample.unreachableSince().keySet().stream(), overview.listNames(ReportedServer.Contact.UNREACHABLE).stream()).distinct().count());
+                Stream.concat(
+                                sample.unreachableSince().keySet().stream(),
+                                overview.listNames(ReportedServer.Contact.UNREACHABLE).stream())
+                        .distinct()
+                        .count());
         addGauge(
                 "peers_throttled",
                 "Servers that are throttled in all rooms",

@@ -1,18 +1,19 @@
 package org.dunmore.weft.server.admin;
 
-import org.dunmore.weft.federation.report.ServerHealth;
-import java.util.TreeMap;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.stream.Collectors;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.dunmore.weft.federation.report.ReportedServer.Contact;
+import org.dunmore.weft.federation.report.ServerHealth;
 import org.dunmore.weft.server.admin.FederationOverview.ServerRow;
 
 /** The text of a {@link FederationOverview}, which the page and the command share. */
 public final class OverviewTable {
-    public static final List<String> HEADINGS = List.of("Server", "Site", "Release", "Last contact", "Backlog", "Disk", "Damage");
+    public static final List<String> HEADINGS =
+            List.of("Server", "Site", "Release", "Last contact", "Backlog", "Disk", "Damage");
 
     /** The text of one cell, and whether it needs the operator. */
     public record Cell(String text, boolean isProblem) {
@@ -26,11 +27,14 @@ public final class OverviewTable {
     public static String formatSummary(FederationOverview overview) {
         String releases = overview.servers().stream()
                 .collect(Collectors.groupingBy(OverviewTable::formatRelease, TreeMap::new, Collectors.counting()))
-                .entrySet().stream()
+                .entrySet()
+                .stream()
                 .map(entry -> entry.getKey() + " on " + entry.getValue())
                 .collect(Collectors.joining(", "));
-        return Html.formatCount(overview.servers().size(), "server") + ": " + overview.listNames(Contact.REACHABLE).size() + " in contact, "
-                + overview.listNames(Contact.UNREACHABLE).size() + " unreachable, " + overview.listNames(Contact.UNKNOWN).size() + " unknown. Releases: " + releases + "."
+        return Html.formatCount(overview.servers().size(), "server") + ": "
+                + overview.listNames(Contact.REACHABLE).size() + " in contact, "
+                + overview.listNames(Contact.UNREACHABLE).size() + " unreachable, "
+                + overview.listNames(Contact.UNKNOWN).size() + " unknown. Releases: " + releases + "."
                 + (overview.upToDate() ? "" : " Reports are still arriving, so rows may be outdated.");
     }
 
@@ -56,19 +60,28 @@ public final class OverviewTable {
         return switch (row.contact()) {
             case REACHABLE -> "now";
             case UNKNOWN -> "unknown";
-            case UNREACHABLE -> lastContactMillis == null ? "unreachable" : "unreachable " + Html.formatPeriod(lastContactMillis, nowMillis);
+            case UNREACHABLE ->
+                lastContactMillis == null
+                        ? "unreachable"
+                        : "unreachable " + Html.formatPeriod(lastContactMillis, nowMillis);
         };
     }
 
     private static String formatDisk(ServerHealth health) {
-        return String.format(Locale.ROOT, "%,d MiB, %s", health.diskFreeMebibytes(), switch (health.diskHoursLeft()) {
-            case 0 -> "full";
-            case ServerHealth.MAX_DISK_HOURS -> "not full within a year";
-            default -> "full in " + Html.formatDuration(Duration.ofHours(health.diskHoursLeft()));
-        });
+        return String.format(
+                Locale.ROOT,
+                "%,d MiB, %s",
+                health.diskFreeMebibytes(),
+                switch (health.diskHoursLeft()) {
+                    case 0 -> "full";
+                    case ServerHealth.MAX_DISK_HOURS -> "not full within a year";
+                    default -> "full in " + Html.formatDuration(Duration.ofHours(health.diskHoursLeft()));
+                });
     }
 
     private static String formatDamage(ServerHealth.Damage damage) {
-        return damage.equals(ServerHealth.Damage.NONE) ? "none" : damage.lost() + " lost, " + damage.damaged() + " damaged, " + damage.repaired() + " repaired";
+        return damage.equals(ServerHealth.Damage.NONE)
+                ? "none"
+                : damage.lost() + " lost, " + damage.damaged() + " damaged, " + damage.repaired() + " repaired";
     }
 }

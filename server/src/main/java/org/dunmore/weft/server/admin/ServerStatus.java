@@ -1,7 +1,7 @@
 package org.dunmore.weft.server.admin;
 
 import static java.util.Objects.requireNonNull;
-import org.dunmore.weft.federation.report.ReportedServer;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +20,7 @@ import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
+import org.dunmore.weft.federation.report.ReportedServer;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.dunmore.weft.federation.wire.Release;
 import org.dunmore.weft.server.client.room.RoomAccess;
@@ -78,7 +79,9 @@ public record ServerStatus(
         Node node = context.node();
         List<PeerStatus> peers = node.getPeerStatuses();
         Reachability.Sample sample = context.clientApi().getReachability().sampleServers();
-        Map<String, FederationOverview.ServerRow> overviewRows = FederationOverview.collectOverview(context, sample).servers().stream().collect(Collectors.toMap(FederationOverview.ServerRow::name, row -> row));
+        Map<String, FederationOverview.ServerRow> overviewRows =
+                FederationOverview.collectOverview(context, sample).servers().stream()
+                        .collect(Collectors.toMap(FederationOverview.ServerRow::name, row -> row));
         Stream<ThrottleRow> throttledPeers = peers.stream()
                 .filter(peer -> !peer.throttleEvidence().isEmpty())
                 .map(peer -> new ThrottleRow(peer.name(), null, peer.throttleEvidence()));
@@ -148,10 +151,17 @@ public record ServerStatus(
         return Objects.toString(incompatibleRelease == null ? peer.release() : incompatibleRelease, null);
     }
 
-    private static PeerRow describePeer(PeerStatus peer, Reachability.Sample sample, FederationOverview.@Nullable ServerRow overviewRow, AdminContext context) {
-        // Reports pass through any server and events only through members, so an outage in a shared room takes precedence.
+    private static PeerRow describePeer(
+            PeerStatus peer,
+            Reachability.Sample sample,
+            FederationOverview.@Nullable ServerRow overviewRow,
+            AdminContext context) {
+        // Reports pass through any server and events only through members, so an outage in a shared room takes
+        // precedence.
         Long unreachableSince = sample.unreachableSince().get(peer.name());
-        ReportedServer.Contact contact = overviewRow == null || unreachableSince != null ? ReportedServer.Contact.UNKNOWN : overviewRow.contact();
+        ReportedServer.Contact contact = overviewRow == null || unreachableSince != null
+                ? ReportedServer.Contact.UNKNOWN
+                : overviewRow.contact();
         Descriptor descriptor = peer.descriptor();
         return new PeerRow(
                 peer.name(),
@@ -160,7 +170,9 @@ public record ServerStatus(
                 sample.reachable().contains(peer.name()) || contact == ReportedServer.Contact.REACHABLE,
                 context.node().getRelays().findRelayName(peer.name()),
                 peer.roundTripMillis() < 0 ? null : peer.roundTripMillis(),
-                contact == ReportedServer.Contact.UNREACHABLE ? requireNonNull(overviewRow).lastContactMs() : unreachableSince,
+                contact == ReportedServer.Contact.UNREACHABLE
+                        ? requireNonNull(overviewRow).lastContactMs()
+                        : unreachableSince,
                 descriptor == null ? List.of() : descriptor.addresses(),
                 descriptor == null ? "" : descriptor.site(),
                 descriptor != null && descriptor.metered(),

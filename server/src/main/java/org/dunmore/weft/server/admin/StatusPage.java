@@ -74,8 +74,13 @@ final class StatusPage {
     }
 
     static Response renderFederation(FederationOverview overview) {
-        Html table = renderTable(OverviewTable.HEADINGS, overview.servers().stream().map(row -> OverviewTable.listCells(row, overview.time()).stream()
-                .map(cell -> Html.format(cell.isProblem() ? "<span class=bad>{}</span>" : "<bdi>{}</bdi>", cell.text())).toList()));
+        Html table = renderTable(
+                OverviewTable.HEADINGS,
+                overview.servers().stream()
+                        .map(row -> OverviewTable.listCells(row, overview.time()).stream()
+                                .map(cell -> Html.format(
+                                        cell.isProblem() ? "<span class=bad>{}</span>" : "<bdi>{}</bdi>", cell.text()))
+                                .toList()));
         return renderPage("Federation", Html.format("""
                 <p><a href="/">This server</a> · {}</p>{}
                 <p>Each server reports its own figures, to within a fifth. Those of an unreachable server are its last.</p>

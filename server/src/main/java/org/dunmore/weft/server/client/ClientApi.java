@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.server.client.search.UserPublisher;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -29,6 +28,7 @@ import org.dunmore.weft.server.client.room.RoomUsage;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.ServerNotices;
 import org.dunmore.weft.server.client.room.Transactions;
+import org.dunmore.weft.server.client.search.UserPublisher;
 import org.dunmore.weft.server.client.search.UserSearch;
 import org.dunmore.weft.server.client.status.BanQueries;
 import org.dunmore.weft.server.client.status.Reachability;

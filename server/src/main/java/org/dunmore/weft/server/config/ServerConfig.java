@@ -87,7 +87,7 @@ public record ServerConfig(
                     table.getAddresses("seeds"),
                     site,
                     table.getBoolean("metered", false),
-table.getBoolean("publish_users", true),
+                    table.getBoolean("publish_users", true),
                     readRate(table, "uplink_mbit_s"),
                     readRate(table, "downlink_mbit_s"),
                     readQuarantine(table));

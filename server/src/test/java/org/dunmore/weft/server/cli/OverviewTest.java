@@ -1,16 +1,17 @@
 package org.dunmore.weft.server.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import tools.jackson.databind.JsonNode;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import org.dunmore.weft.federation.wire.Release;
-import java.util.Map;
-import java.nio.file.Path;
-import tools.jackson.databind.node.MissingNode;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.federation.wire.Release;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** What north's operator and users learn of south, with which north shares no room. */
 class OverviewTest extends FederationFixture {
@@ -28,12 +29,15 @@ class OverviewTest extends FederationFixture {
         waitUntil(() -> getSouthRow().at("/health/disk_free_mebibytes").asLong(0) > 0);
         String release = Release.CURRENT.toString();
         assertThat(LocalFederation.runCommand("--version")).contains("Weft " + release);
-        assertThat(runOn("north", "overview")).containsPattern("south +" + release + " +now +0 events +[\\d,]+ MiB, .* none").contains("2 servers: 2 in contact, 0 unreachable", release + " on 2");
+        assertThat(runOn("north", "overview"))
+                .containsPattern("south +" + release + " +now +0 events +[\\d,]+ MiB, .* none")
+                .contains("2 servers: 2 in contact, 0 unreachable", release + " on 2");
 
         federation.stopServer("south");
         waitUntil(() -> getSouthRow().path("contact").asString().equals("unreachable"));
 
-        assertThat(runOn("north", "overview")).containsPattern("Damage\nsouth +" + release + " +unreachable for .* MiB");
+        assertThat(runOn("north", "overview"))
+                .containsPattern("Damage\nsouth +" + release + " +unreachable for .* MiB");
         assertThat(runOn("north", "doctor")).contains("Weft " + release, "1 unreachable, including [south]");
         federation.startServer("south");
         waitUntil(() -> getSouthRow().path("contact").asString().equals("reachable"));
@@ -74,11 +78,21 @@ class OverviewTest extends FederationFixture {
     }
 
     private List<String> searchUsers(String term) {
-        return alice.post("/user_directory/search", Map.of("search_term", term)).path("results").valueStream().map(result -> result.path("user_id").asString()).toList();
+        return alice.post("/user_directory/search", Map.of("search_term", term))
+                .path("results")
+                .valueStream()
+                .map(result -> result.path("user_id").asString())
+                .toList();
     }
 
     private JsonNode getSouthRow() {
-        return federation.createAdminClient("north").get("/federation").path("servers").valueStream()
-                .filter(row -> row.path("name").asString().equals("south")).findAny().orElse(MissingNode.getInstance());
+        return federation
+                .createAdminClient("north")
+                .get("/federation")
+                .path("servers")
+                .valueStream()
+                .filter(row -> row.path("name").asString().equals("south"))
+                .findAny()
+                .orElse(MissingNode.getInstance());
     }
 }

@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.federation.report.UserDirectory;
-import org.dunmore.weft.federation.report.ListedUser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +28,8 @@ import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.federation.report.ListedUser;
+import org.dunmore.weft.federation.report.UserDirectory;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,15 @@
 package org.dunmore.weft.server.client.search;
 
-import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.server.client.account.Accounts;
-import java.util.ArrayList;
-import org.dunmore.weft.server.client.account.AccountState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.report.ListedUser;
 import org.dunmore.weft.server.ServerContext;
-import java.util.List;
+import org.dunmore.weft.server.client.account.AccountState;
+import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.room.Profiles;
+
 /**
  * Publishes this server's active accounts to the federation's user directory. It reads them in rotation, because accounts
  * also change through the server log, a restore and a repair.
@@ -30,7 +31,12 @@ public final class UserPublisher {
     }
 
     public static void startPublishing(ServerContext context, Accounts accounts, Profiles profiles) {
-        var _ = context.eventLoop().scheduleWithFixedDelay(new UserPublisher(context, accounts, profiles)::readUsers, STEP_SECONDS, STEP_SECONDS, TimeUnit.SECONDS);
+        var _ = context.eventLoop()
+                .scheduleWithFixedDelay(
+                        new UserPublisher(context, accounts, profiles)::readUsers,
+                        STEP_SECONDS,
+                        STEP_SECONDS,
+                        TimeUnit.SECONDS);
     }
 
     private void readUsers() {
@@ -42,7 +48,9 @@ public final class UserPublisher {
         }
         for (int count = 0; count < USERS_PER_STEP && !unreadUserIds.isEmpty(); count++) {
             String userId = unreadUserIds.remove();
-            users.add(new ListedUser(userId.substring(1, userId.indexOf(':')), profiles.getLocalProfile(userId).path("displayname").stringValue("")));
+            users.add(new ListedUser(
+                    userId.substring(1, userId.indexOf(':')),
+                    profiles.getLocalProfile(userId).path("displayname").stringValue("")));
         }
         if (unreadUserIds.isEmpty()) {
             context.gateway().getUserDirectory().publishUsers(List.copyOf(users));

@@ -1,13 +1,12 @@
 package org.dunmore.weft.server.client.search;
 
-import org.dunmore.weft.federation.report.UserDirectory;
-import java.util.stream.IntStream;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -15,6 +14,7 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.report.UserDirectory;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.account.SessionRouter;
@@ -71,7 +71,8 @@ public final class UserSearch {
             accounts.listUserIds().forEach(userId -> steps.add(() -> examineLocalUser(userId)));
             context.rooms().getRooms().forEach(room -> steps.add(() -> examineRoom(room)));
             UserDirectory directory = context.gateway().getUserDirectory();
-            IntStream.range(0, directory.countParts()).forEach(index -> steps.add(() -> directory.visitPart(index, this::examineName)));
+            IntStream.range(0, directory.countParts())
+                    .forEach(index -> steps.add(() -> directory.visitPart(index, this::examineName)));
         }
 
         void runSlice() {
