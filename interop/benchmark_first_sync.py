@@ -19,6 +19,7 @@ from sync_client import User
 
 CONNECTION_COUNT = 64
 TOPIC_INTERVAL = 2000
+NEWEST_TEXT = "the newest message"
 SYNC_FILTER = urllib.parse.quote(
     json.dumps({"room": {"timeline": {"limit": 20}, "state": {"lazy_load_members": True}}})
 )
@@ -68,11 +69,11 @@ def read_url(url: str, token: str) -> tuple[int, bytes]:
         return len(body), gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body
 
 
-def measure_first_sync(user: User, token: str, newest_id: str) -> str:
+def measure_first_sync(user: User, token: str) -> str:
     start_time = time.monotonic()
     byte_count = 0
     body = b""
-    while newest_id.encode() not in body:
+    while NEWEST_TEXT.encode() not in body:
         url = f"{user.url}/_matrix/client/v3/sync?timeout=30000&since={token}&filter={SYNC_FILTER}"
         size, body = read_url(url, user.token)
         byte_count += size
@@ -100,13 +101,14 @@ class FirstSyncBenchmark(ClusterTestCase):
         self.run_cluster_command("cut", "0", "1")
         with ProcessPoolExecutor(2) as executor:
             list(executor.map(fill_room, writers, [room_id] * 2, [message_count] * 2))
-            newest_id = writers[0].send_message(room_id, "newest")
+            for writer in writers:
+                writer.send_message(room_id, NEWEST_TEXT)
             self.run_cluster_command("heal")
             start_time = time.monotonic()
             while self.count_digests(room_id) > 1:
                 time.sleep(0.1)
             print(f"heal: {time.monotonic() - start_time:.1f} s")
-            for result in executor.map(measure_first_sync, readers, tokens, [newest_id] * 2):
+            for result in executor.map(measure_first_sync, readers, tokens):
                 print(f"first sync: {result}")
 
 

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * apply visibility, redactions and seals. Keys hold a hash of the parent's ID, so an erasure leaves no content here.
  */
 public final class RelationIndex {
-    private static final int SLICE_EVENT_COUNT = 2048;
+    /** Above that of the order, or this index would fall behind it and read each segment of the log again. */
+    private static final int SLICE_EVENT_COUNT = 8192;
+
     private static final int SLICE_CONTENT_BYTES = 256 << 10;
     private static final int MAX_RECENT_EVENTS = 2048;
     private static final int MAX_PARSED_EVENTS = 64;

@@ -99,7 +99,7 @@ final class RoomUpdate {
      */
     boolean skipToWindow(RoomCursor since, int endPosition, int maxBytes, long deadlineNanos) {
         SkippedRange range = SkippedRange.findRange(
-                reader, syncRoom.messages(), since.position(), endPosition, getHeldEndPosition(since), deadlineNanos);
+                syncRoom, since.position(), endPosition, getHeldEndPosition(since), deadlineNanos);
         if (range == null) {
             return false;
         }

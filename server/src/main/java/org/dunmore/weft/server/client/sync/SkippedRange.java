@@ -3,9 +3,7 @@ package org.dunmore.weft.server.client.sync;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.view.Retractions;
-import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.unread.MessageBlock;
-import org.dunmore.weft.server.client.unread.MessageIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,26 +20,26 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
      * order and the messages were indexed. A later call continues the indexing.
      */
     static @Nullable SkippedRange findRange(
-            RoomReader reader,
-            MessageIndex messages,
-            int startPosition,
-            int endPosition,
-            int heldEndPosition,
-            long deadlineNanos) {
-        while (!reader.view().getOrder().indexSlice()) {
+            SyncRoom room, int startPosition, int endPosition, int heldEndPosition, long deadlineNanos) {
+        while (!room.indexSlice()) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 return null;
             }
         }
         List<Retractions.Retraction> redactions = new ArrayList<>();
-        long oldBuiltCount = messages.getBuiltBlockCount();
+        int oldBlockCount = room.minTargetsByBlock().size();
         int position = startPosition;
         while (position < endPosition && redactions.size() < MAX_REDACTIONS) {
-            if (messages.getBuiltBlockCount() > oldBuiltCount && System.nanoTime() - deadlineNanos > 0) {
+            if (room.minTargetsByBlock().size() > oldBlockCount && System.nanoTime() - deadlineNanos > 0) {
                 return null;
             }
-            int blockStart = position - position % MessageBlock.CAPACITY;
-            MessageBlock block = messages.findBlock(position, endPosition);
+            int blockIndex = position / MessageBlock.CAPACITY;
+            int blockStart = blockIndex * MessageBlock.CAPACITY;
+            position = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
+            if (room.minTargetsByBlock().getOrDefault(blockIndex, -1) >= heldEndPosition) {
+                continue;
+            }
+            MessageBlock block = room.findBlock(blockIndex, endPosition);
             if (block == null) {
                 return null;
             }
@@ -53,7 +51,6 @@ record SkippedRange(int endPosition, List<Retractions.Retraction> redactions) {
                     redactions.add(new Retractions.Retraction(entry.getIntValue(), causePosition));
                 }
             });
-            position = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
         }
         return new SkippedRange(position, redactions);
     }

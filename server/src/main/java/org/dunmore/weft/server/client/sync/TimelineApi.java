@@ -11,7 +11,6 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.WorkQueue;
-import org.dunmore.weft.server.client.history.BackgroundIndexer;
 import org.dunmore.weft.server.client.history.HistoryEndpoints;
 import org.dunmore.weft.server.client.history.RelationEndpoints;
 import org.dunmore.weft.server.client.history.StateEndpoints;
@@ -82,7 +81,7 @@ public final class TimelineApi {
 
         AutoSealer.startPolling(context, services.views());
         RevocationRepairer.startRepairs(context, views);
-        BackgroundIndexer.startIndexing(context, services);
+        BackgroundIndexer.startIndexing(context, syncServices);
         SearchIndexer.startIndexing(context);
         search = new SearchEndpoint(services, new BlockFilters(context.store()));
     }

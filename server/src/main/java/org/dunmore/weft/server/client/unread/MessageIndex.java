@@ -8,12 +8,14 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteSearch;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -54,7 +56,6 @@ public final class MessageIndex {
     private int hashedFrontier = StateGraph.EMPTY_FRONTIER;
     private long sealHash;
     private int invalidationCount;
-    private long builtBlockCount;
 
     public MessageIndex(KeyValueStore store, SizedCache<MessageBlock> cache, RoomView view, String serverName) {
         this.store = store;
@@ -96,10 +97,6 @@ public final class MessageIndex {
         return redactedMessages;
     }
 
-    public long getBuiltBlockCount() {
-        return builtBlockCount;
-    }
-
     /** Returns a hash of the seals in the current state, which is 0 if there are none. */
     long getSealHash() {
         if (hashedFrontier != room.getCurrentFrontier()) {
@@ -138,7 +135,6 @@ public final class MessageIndex {
             contentBytes += addEvent(block, room.getEvent(startPosition + block.length), dependencies);
             if (++block.length == MessageBlock.CAPACITY) {
                 store.put(Table.MESSAGE_BLOCKS.createKey(room.getNumber(), blockIndex), block.encode());
-                builtBlockCount++;
             }
         }
         cache.put(room.getNumber(), blockIndex, block);
@@ -198,9 +194,22 @@ public final class MessageIndex {
         }
         boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
         // Nearly all of a gap takes this path, which copies no content.
-        if (!isLocal && block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
-            block.messages.set(block.length);
-            return 0;
+        if (block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
+            if (!isLocal) {
+                block.messages.set(block.length);
+                return 0;
+            }
+            PackedBody packed = event.getPackedBody();
+            int endOffset = packed.textOffset() + packed.textLength();
+            // Without a quotation mark the text is only the property body, so it has no flag keeps_unread.
+            if (ByteSearch.findByte(packed.buffer(), '"', packed.textOffset(), endOffset) >= endOffset) {
+                block.messages.set(block.length);
+                block.localSenders.put(
+                        block.length,
+                        requireNonNull(room.getStateGraph().findUser(event.getSender()))
+                                .index());
+                return packed.textLength();
+            }
         }
         EventBody body = event.getBody();
         int targetPosition = event.isState() ? -1 : findTargetPosition(body);
