@@ -11,6 +11,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.push.PushRules;
+import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -28,7 +29,7 @@ final class CapabilityEndpoints {
         ObjectNode versions = JsonFields.createObject();
         var versionNames = versions.putArray("versions").add("r0.6.1");
         IntStream.rangeClosed(1, LATEST_MINOR_VERSION).forEach(minor -> versionNames.add("v1." + minor));
-        versions.putObject("unstable_features");
+        versions.putObject("unstable_features").put(TimelineApi.SLIDING_SYNC_FEATURE, true);
         router.addRoute("GET", "/_matrix/client/versions", _ -> Response.fromJson(versions));
         router.addRoute("GET", "/.well-known/matrix/client", request -> getDiscoveryInformation(context, request));
         String capabilities = """

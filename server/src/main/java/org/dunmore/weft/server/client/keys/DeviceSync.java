@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.keys;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -71,10 +72,21 @@ final class DeviceSync implements SyncExtension {
 
     @Override
     public SyncExtension.Update readUpdate(Viewer viewer, @Nullable String cursorText) {
+        return readSections(viewer, cursorText, true);
+    }
+
+    @Override
+    public SyncExtension.Update readKeyUpdate(Viewer viewer, @Nullable String cursorText) {
+        return readSections(viewer, cursorText, false);
+    }
+
+    private SyncExtension.Update readSections(Viewer viewer, @Nullable String cursorText, boolean readsInbox) {
         DeviceAddress device = new DeviceAddress(viewer.userId(), viewer.deviceId());
         Cursor since = cursorText == null ? Cursor.EMPTY : parseCursor(cursorText);
         KeyStatus status = getStatus(device);
-        DeviceInboxes.Page page = inboxes.readPage(device, since.inboxPosition);
+        DeviceInboxes.Page page = readsInbox
+                ? inboxes.readPage(device, since.inboxPosition)
+                : new DeviceInboxes.Page(List.of(), DeviceInboxes.Position.START);
         long changeNumber = status.hasIdentity ? changes.observeChanges(viewer.userId()) : since.changeNumber;
         boolean hasChanges = cursorText != null && changeNumber != since.changeNumber;
         String nextCursor = formatCursor(new Cursor(changeNumber, page.endPosition()), status.hasRaisedCount);

@@ -30,8 +30,23 @@ public record EventFilter(
     private static final int MAX_LIST_LENGTH = 256;
 
     /** Shared, because every waiting sync request holds six filters. */
-    public static final EventFilter ALL = new EventFilter(
-            DEFAULT_LIMIT, null, TypePatterns.NONE, null, PackedStrings.EMPTY, null, PackedStrings.EMPTY, null, false);
+    public static final EventFilter ALL = fromLimit(DEFAULT_LIMIT, false);
+
+    public static final EventFilter NONE = fromJson(parseInline("{\"types\":[],\"rooms\":[]}"));
+
+    /** Returns a filter that accepts every event. */
+    public static EventFilter fromLimit(int limit, boolean lazyLoadMembers) {
+        return new EventFilter(
+                limit,
+                null,
+                TypePatterns.NONE,
+                null,
+                PackedStrings.EMPTY,
+                null,
+                PackedStrings.EMPTY,
+                null,
+                lazyLoadMembers);
+    }
 
     public static EventFilter fromJson(JsonNode filter) {
         if (filter.isEmpty()) {

@@ -178,6 +178,19 @@ final class InviteUpdates {
         }
     }
 
+    /** Writes the entries of a sliding sync's {@code rooms}. */
+    void writeSlidingRooms(JsonOutput output, long bumpStamp) {
+        newInvites.forEach((roomId, invite) -> {
+            output.beginObject(roomId.toString())
+                    .writeBoolean("initial", true)
+                    .writeString("membership", invite.membership.getJsonValue())
+                    .writeNumber("bump_stamp", bumpStamp)
+                    .beginArray("invite_state");
+            invite.strippedState.get().forEach(output::writeRaw);
+            output.endArray().endObject();
+        });
+    }
+
     private static List<byte[]> stripState(RoomReader reader, StateEvent member) {
         RoomState state = reader.getRoom().getCurrentState();
         ViewDependencies dependencies = reader.view().createDependencies();

@@ -18,7 +18,6 @@ import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.server.client.history.HistoryScan;
 import org.dunmore.weft.server.client.history.HistoryToken;
 import org.dunmore.weft.server.client.render.EventRenderer;
-import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
@@ -26,7 +25,7 @@ import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.unread.UnreadCount;
 import org.jspecify.annotations.Nullable;
 
-/** The section of one joined or left room in a sync response, and the cursor that follows it. */
+/** Reads the {@link RoomDelta} of one joined or left room, and the cursor that follows it. */
 final class RoomUpdate {
     /** Bounds a page of events that the client is not shown. */
     static final int MAX_PAGE_LENGTH = 64 * RenderCache.CHUNK_LENGTH;
@@ -112,11 +111,14 @@ final class RoomUpdate {
             addWindow(cursor, range.endPosition());
             IntSet windowPositions = IntOpenHashSet.toSet(timeline.stream().mapToInt(RenderedEvent::position));
             range.redactions().stream()
-                    .filter(redaction ->
-                            !windowPositions.contains(redaction.causePosition()) && isShown(redaction.causePosition()))
+                    .filter(redaction -> (options.resendsRoom() || !windowPositions.contains(redaction.causePosition()))
+                            && isShown(redaction.causePosition()))
                     .forEach(this::addRetraction);
-            timeline.addAll(0, trailingEvents);
-            trailingEvents.clear();
+            // matrix-js-sdk takes what precedes a known event for history, and applies no redaction in it.
+            if (!options.resendsRoom()) {
+                timeline.addAll(0, trailingEvents);
+                trailingEvents.clear();
+            }
         }
         return true;
     }
@@ -129,7 +131,8 @@ final class RoomUpdate {
         scan.readAtOnce(reader);
         // matrix-js-sdk ignores "limited" if it knows one of the events, and would never request the skipped ones.
         timeline.addAll(scan.getEvents().stream()
-                .takeWhile(event -> event.position() >= since.position() && !isHeldRemoval(event))
+                .takeWhile(event ->
+                        options.resendsRoom() || (event.position() >= since.position() && !isHeldRemoval(event)))
                 .toList()
                 .reversed());
         timeline.subList(0, state.countMisleadingEvents(timeline, endPosition)).clear();
@@ -148,6 +151,9 @@ final class RoomUpdate {
         omitsUnreadableEvent =
                 !access.isJoined() && access.findFirstNonAncestor(access.getEndPosition() - 1) < endPosition;
         state.addSkippedState(since, endPosition);
+        if (options.resendsRoom()) {
+            state.addRequiredState(endPosition);
+        }
         addLazyMembers(since.state(), endPosition);
         state.rewindWindow(timeline);
         cursor = new RoomCursor(endPosition, since.retractionIndex(), state.renderEvents(), updateGap(since));
@@ -255,7 +261,7 @@ final class RoomUpdate {
             trailingEvents.add(member);
         }
         // No response follows in which the state could repeat an event that matrix-js-sdk holds and ignores.
-        if (heldEndPosition > 0 || !options.showsInTimeline(room.getId(), member)) {
+        if (heldEndPosition > 0 || options.isSliding() || !options.showsInTimeline(room.getId(), member)) {
             state.appendEvent(member);
         }
     }
@@ -299,35 +305,21 @@ final class RoomUpdate {
                 && ephemeralEvents.isEmpty();
     }
 
-    void write(SyncOutput syncOutput) {
-        JsonOutput output = syncOutput.getJson().beginObject(room.getId().toString());
-        output.beginObject(options.useStateAfter() ? "state_after" : "state").beginArray("events");
-        state.getRenderedEvents().forEach(event -> reader.writeSyncEvent(event, output));
-        output.endArray().endObject();
-        output.beginObject("timeline")
-                .writeBoolean("limited", limited)
-                .writeString("prev_batch", previousBatch.formatToken(reader))
-                .beginArray("events");
-        int index = 0;
-        for (WholeChunk chunk : chunks) {
-            while (index < timeline.size() && timeline.get(index).position() < chunk.startPosition()) {
-                reader.writeSyncEvent(timeline.get(index++), output);
-            }
-            syncOutput.writeValues(chunk.json());
-        }
-        timeline.subList(index, timeline.size()).forEach(event -> reader.writeSyncEvent(event, output));
-        trailingEvents.forEach(event -> reader.writeSyncEvent(event, output));
-        output.endArray()
-                .endObject()
-                .writeEvents("account_data", accountData)
-                .writeEvents("ephemeral", ephemeralEvents);
-        if (unread != null) {
-            unread.write(room, options.listsThreadCounts(), output);
-        }
-        if (summary != null) {
-            summary.write(reader.viewer(), output);
-        }
-        output.endObject();
+    RoomDelta toDelta() {
+        return new RoomDelta(
+                reader,
+                state.getRenderedEvents(),
+                timeline,
+                chunks,
+                trailingEvents,
+                isWindow,
+                limited,
+                previousBatch,
+                cursor.position(),
+                accountData,
+                ephemeralEvents,
+                unread,
+                summary);
     }
 
     private void addEvent(int position, int heldEndPosition) {
@@ -398,7 +390,8 @@ final class RoomUpdate {
     }
 
     private boolean takesWholeChunks() {
-        return reader.access().canSeeAll()
+        return !options.isSliding()
+                && reader.access().canSeeAll()
                 && options.timeline().acceptsAllEvents()
                 && options.timeline().acceptsRoom(room.getId());
     }
@@ -475,7 +468,8 @@ final class RoomUpdate {
         if (options.state().lazyLoadMembers()) {
             state.addMembers(this::collectSenders, endPosition);
             // A decline changes the counts, but not the frontier.
-            if (reader.access().isJoined()
+            if (!options.isSliding()
+                    && reader.access().isJoined()
                     && (since.frontier() != room.getCurrentFrontier()
                             || (reader.view().getDeclineCount() > 0 && (isWindow || !stateRows.isEmpty())))) {
                 RoomSummaries.Summary newSummary = services.summaries().getSummary(reader.view());

@@ -121,6 +121,21 @@ final class StateUpdate {
         }
     }
 
+    /** Adds all state below {@code endPosition} that a sliding sync asks for, whatever the client holds. */
+    void addRequiredState(int endPosition) {
+        if (!options.state().lazyLoadMembers()) {
+            addRange(0, endPosition, StateCategory.values());
+            return;
+        }
+        addRange(0, endPosition, StateCategory.SEAL, StateCategory.OTHER);
+        for (String userId : requireNonNull(options.config()).listNamedMembers()) {
+            StateEvent member = target.get(EventTypes.MEMBER, userId);
+            if (member != null) {
+                addEventBelow(member, endPosition);
+            }
+        }
+    }
+
     /** Adds the events of {@code categories} in a range of the log. Beyond one response's size, it adds only essential ones. */
     private void addRange(int startPosition, int endPosition, StateCategory... categories) {
         List<StateEvent> events = target.selectEvents(categories);
@@ -387,7 +402,7 @@ final class StateUpdate {
             }
         }
         removedPositionsByKey.forEach((key, position) -> {
-            if (!key.getFirst().equals(EventTypes.REDACTION)) {
+            if (!key.getFirst().equals(EventTypes.REDACTION) && options.requiresState(key.getFirst(), key.getLast())) {
                 addRenderedEvent(EventRenderer.renderRemoval(room.getEvent(position)));
             }
         });
@@ -419,7 +434,7 @@ final class StateUpdate {
     }
 
     private void addEvent(StateEvent event, int position) {
-        if (RoomReader.isServedState(event)) {
+        if (RoomReader.isServedState(event) && options.requiresState(event.getType(), event.getStateKey())) {
             eventIndexesByPosition.put(position, event.getIndex());
         }
     }

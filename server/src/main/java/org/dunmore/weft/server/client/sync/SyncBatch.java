@@ -21,7 +21,6 @@ import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.Viewer;
 import org.dunmore.weft.server.feed.ChangeLog;
-import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,7 @@ final class SyncBatch {
     private final SyncRegistry registry;
     private final Viewer viewer;
     private final SyncUser user;
-    private final SyncOptions options;
+    private final SyncScope scope;
     private final SyncToken since;
     private final boolean skipsBacklogs;
     private final boolean resendsState;
@@ -69,7 +68,7 @@ final class SyncBatch {
     private int checkedRoomCount;
     private boolean hasBacklog;
 
-    private record PlannedRoom(SyncRoom room, RoomProgress progress, int backlog) {}
+    private record PlannedRoom(SyncRoom room, SyncOptions options, RoomProgress progress, int backlog) {}
 
     /** With {@code skipsBacklogs}, no long backlog advances. */
     SyncBatch(
@@ -77,31 +76,29 @@ final class SyncBatch {
             SyncExtension extension,
             Viewer viewer,
             SyncUser user,
-            SyncOptions options,
-            SyncToken since,
+            SyncScope scope,
             boolean skipsBacklogs) {
         this.services = services;
         this.extension = extension;
         this.viewer = viewer;
         this.user = user;
-        this.options = options;
-        this.since = since;
+        this.scope = scope;
+        since = scope.since();
         this.skipsBacklogs = skipsBacklogs;
         registry = services.registry();
-        resendsState = options.fullState() || since.kind() == SyncToken.Kind.ROLLED_BACK;
+        resendsState = scope.options().resendsState(since);
         maxPageBytes = skipsBacklogs
                 ? RoomUpdate.TYPICAL_CHUNK_BYTES
                 : services.pageSizes().getMaxBytes(viewer);
         latestJoinTimestamp = since.latestJoinTimestamp();
         checkedRoomCount = since.checkedRoomCount();
-        registry.updateMemberships(user);
         changeNumber = registry.getChangeLog().issueNumber();
         streamPosition = services.timeline().userData().getStreamPosition();
-        unplannedRoomNumbers =
-                registry.listChangedRooms(user, since, resendsState).iterator();
+        unplannedRoomNumbers = scope.roomNumbers().iterator();
         response = new SyncResponse(new InviteUpdates(since.invites()));
         if (user.streamPosition > since.streamPosition()) {
-            response.accountData = options.accountData()
+            response.accountData = scope.options()
+                    .accountData()
                     .selectByType(services.timeline()
                             .userData()
                             .getAccountData(viewer.userId(), null, since.streamPosition()));
@@ -181,10 +178,8 @@ final class SyncBatch {
         }
     }
 
-    Response toResponse(String tokenText, boolean isRolledBack, byte[] extensionProperties) {
-        response.extensionProperties = extensionProperties;
-        response.isRolledBack = isRolledBack;
-        return response.toResponse(options, tokenText, hasBacklog);
+    SyncResponse getSections() {
+        return response;
     }
 
     private boolean isLate() {
@@ -204,7 +199,7 @@ final class SyncBatch {
 
     private void planRoom(SyncRoom syncRoom) {
         Room room = syncRoom.view().getRoom();
-        if (!options.room().acceptsRoom(room.getId())) {
+        if (!scope.roomFilter().test(room.getId())) {
             return;
         }
         RoomProgress progress = registry.getProgress(since, viewer.userId(), room);
@@ -212,8 +207,17 @@ final class SyncBatch {
         if (cursor != null && resendsState) {
             progress = progress.withCursor(cursor.forgetState());
         }
-        plannedRooms.add(new PlannedRoom(
-                syncRoom, progress, cursor == null ? MAX_SHORT_BACKLOG : room.getLength() - cursor.position()));
+        SyncOptions options = scope.roomOptions().apply(room);
+        PlannedRoom planned = new PlannedRoom(
+                syncRoom,
+                options == null ? scope.options() : options,
+                progress,
+                cursor == null ? MAX_SHORT_BACKLOG : room.getLength() - cursor.position());
+        if (options == null) {
+            keepRoomPending(planned);
+        } else {
+            plannedRooms.add(planned);
+        }
     }
 
     private void readRoom(PlannedRoom planned) {
@@ -260,7 +264,7 @@ final class SyncBatch {
         boolean isInitial = planned.progress.isInitial();
         boolean isNewJoin = !isInitial && isNewJoin(join, version);
         boolean isListedAsLeft = isInitial
-                && options.includeLeave()
+                && planned.options.includeLeave()
                 && (access.getMembership() == Membership.LEAVE || access.getMembership() == Membership.BAN);
         if ((!isNewJoin && !access.isJoined() && !isListedAsLeft) || reader.isForgotten()) {
             completeRoom(reader.getRoom(), null);
@@ -279,7 +283,7 @@ final class SyncBatch {
     private void startWindow(PlannedRoom planned, RoomReader reader, ChangeLog.RoomVersion version, int endPosition) {
         int resumePosition = EarlierJoins.findResumePosition(reader.getRoom(), viewer.userId(), version);
         RoomUpdate update = new RoomUpdate(
-                services, reader, options, resumePosition == 0 ? 0 : getHeldEndPosition(version.length()));
+                services, reader, planned.options, resumePosition == 0 ? 0 : getHeldEndPosition(version.length()));
         RoomCursor cursor = new RoomCursor(Math.min(resumePosition, endPosition), 0, RoomCursor.StateCursor.EMPTY);
         if (resumePosition == 0) {
             update.readWindow(endPosition);
@@ -307,10 +311,11 @@ final class SyncBatch {
     private void continueRoom(PlannedRoom planned, RoomReader reader, RoomCursor cursor) {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
-        RoomUpdate update = new RoomUpdate(services, reader, options, getHeldEndPosition(0));
+        RoomUpdate update = new RoomUpdate(services, reader, planned.options, getHeldEndPosition(0));
         if (freeBytes <= 0) {
             deferRoom(planned);
-        } else if (reader.access().getEndPosition() - cursor.position() <= options.maxBacklog()) {
+        } else if (!planned.options.resendsRoom()
+                && reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog()) {
             update.readPage(cursor, maxBytes, deadlineNanos);
             addUpdate(planned, reader, update);
         } else if (update.skipToWindow(cursor, reader.access().getEndPosition(), maxBytes, deadlineNanos)) {
@@ -426,7 +431,7 @@ final class SyncBatch {
     /** Returns false for a room that is filtered out, or that is or will be in another section. */
     private boolean reportsInvitesOf(RoomId roomId) {
         Room room = services.timeline().rooms().findRoom(roomId);
-        return options.room().acceptsRoom(roomId)
+        return scope.roomFilter().test(roomId)
                 && !timelineRoomIds.contains(roomId)
                 && (room == null || room.getCurrentState().getMembership(viewer.userId()) != Membership.JOIN);
     }

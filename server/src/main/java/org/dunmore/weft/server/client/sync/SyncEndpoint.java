@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.Viewer;
 import org.dunmore.weft.server.http.MatrixException;
@@ -12,7 +13,7 @@ import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 
-/** Long-polling /sync: answers a request when it has an update, or at its timeout. */
+/** The long polls of both sync APIs: answers a request when it has an update, or at its timeout. */
 final class SyncEndpoint {
     private static final int MAX_TIMEOUT_MILLIS = 300_000;
 
@@ -36,6 +37,7 @@ final class SyncEndpoint {
 
     private final SyncServices services;
     private final Cache<SyncOptions.Parameters, SyncOptions> optionsCache = SyncOptions.createCache();
+    private final SlidingConnections connections;
     private final ResponseBatcher batcher;
     private final TimeSource time;
     private SyncExtension extension = (_, _) -> new SyncExtension.Update("", new byte[0], false);
@@ -45,6 +47,7 @@ final class SyncEndpoint {
         this.batcher = batcher;
         this.time = time;
         this.services = services;
+        connections = new SlidingConnections(services.tokens());
     }
 
     void setExtension(SyncExtension value) {
@@ -58,28 +61,65 @@ final class SyncEndpoint {
             throw MatrixException.createInvalidParameterError(
                     "query parameter set_presence must be one of " + PRESENCE_STATES);
         }
-        SyncUser user = services.registry().getUser(viewer.userId());
-        if (user.pollCount >= MAX_POLLS_PER_USER) {
-            throw MatrixException.createLimitExceededError(
-                    "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
-        }
+        SyncUser user = admitRequest(viewer);
         SyncOptions.Parsed parsed = SyncOptions.parseRequest(
                 request, viewer, services.timeline().userData(), user.lastOptions, optionsCache);
         user.lastOptions = parsed.retainedBytes() <= MAX_CACHED_OPTIONS_BYTES ? parsed : null;
         SyncToken token = getToken(request, viewer, user);
         request.addRetainedBytes(parsed.retainedBytes() + token.estimateRetainedBytes());
-        CompletableFuture<Response> response = new CompletableFuture<>();
-        Poll poll = new Poll(
-                response,
-                viewer,
-                user,
-                parsed.options(),
-                token,
-                token.equals(SyncToken.INITIAL) ? null : SyncExtension.getCursor(request.getQueryParameter("since")),
-                request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
+        String cursor =
+                token.equals(SyncToken.INITIAL) ? null : SyncExtension.getCursor(request.getQueryParameter("since"));
         services.timeline()
                 .deliveredLevels()
                 .recordSyncRequest(viewer.tokenHash(), request.findQueryParameter("since"));
+        return startPoll(
+                request,
+                viewer,
+                user,
+                new ClassicExchange(services, extension, viewer, user, parsed.options(), cursor),
+                token);
+    }
+
+    CompletableFuture<Response> getSlidingSync(Request request) {
+        Viewer viewer = services.timeline().userData().authenticateRequest(request);
+        SyncUser user = admitRequest(viewer);
+        SlidingRequest parsed = SlidingRequest.fromJson(JsonFields.parseOptionalBody(request), viewer.userId());
+        String position = request.findQueryParameter("pos");
+        SlidingState state = connections.openState(viewer, parsed.connectionId(), position);
+        request.addRetainedBytes(SlidingRequest.HEAP_BYTES_PER_BODY_BYTE * request.getBody().length
+                + state.token().estimateRetainedBytes());
+        if (!parsed.lists().isEmpty()) {
+            services.timeline().deliveredLevels().recordSyncRequest(viewer.tokenHash(), position);
+        }
+        return startPoll(
+                request,
+                viewer,
+                user,
+                new SlidingExchange(
+                        services,
+                        connections,
+                        new SlidingResponse(services, time),
+                        new DeviceExtensions(extension, viewer, parsed, state.keyCursor()),
+                        viewer,
+                        parsed,
+                        state),
+                state.token());
+    }
+
+    private SyncUser admitRequest(Viewer viewer) {
+        SyncUser user = services.registry().getUser(viewer.userId());
+        if (user.pollCount >= MAX_POLLS_PER_USER) {
+            throw MatrixException.createLimitExceededError(
+                    "the user has " + MAX_POLLS_PER_USER + " waiting sync requests", BUSY_RETRY_MILLIS);
+        }
+        return user;
+    }
+
+    private CompletableFuture<Response> startPoll(
+            Request request, Viewer viewer, SyncUser user, SyncExchange exchange, SyncToken token) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        Poll poll = new Poll(
+                response, viewer, user, exchange, token, request.getQueryInteger("timeout", 0, MAX_TIMEOUT_MILLIS));
         user.pollCount++;
         request.setDisconnectListener(poll::close);
         poll.scheduleCheck();
@@ -99,8 +139,7 @@ final class SyncEndpoint {
     private final class Poll implements SyncUser.Waiter, Runnable {
         private final Viewer viewer;
         private final SyncUser user;
-        private final SyncOptions options;
-        private final @Nullable String extensionCursor;
+        private final SyncExchange exchange;
         private final long deadlineMillis;
         private final long previousResponseMillis;
         private final boolean isLongPoll;
@@ -129,15 +168,14 @@ final class SyncEndpoint {
                 CompletableFuture<Response> response,
                 Viewer viewer,
                 SyncUser user,
-                SyncOptions options,
+                SyncExchange exchange,
                 SyncToken token,
-                @Nullable String extensionCursor,
                 int timeoutMillis) {
-            this.extensionCursor = extensionCursor;
+
             pendingResponse = response;
             this.viewer = viewer;
             this.user = user;
-            this.options = options;
+            this.exchange = exchange;
             this.token = token;
             deadlineMillis = time.getMonotonicMillis() + timeoutMillis;
             previousResponseMillis = user.lastResponseMillis;
@@ -217,7 +255,9 @@ final class SyncEndpoint {
                 SyncBatch batch = unfinishedBatch;
                 if (batch == null) {
                     user.removeWaiter(this);
-                    batch = new SyncBatch(services, extension, viewer, user, options, token, bulkTask != null);
+                    services.registry().updateMemberships(user);
+                    batch = new SyncBatch(
+                            services, extension, viewer, user, exchange.selectScope(token), bulkTask != null);
                     batchWakeCount = user.wakeCount;
                 }
                 releaseBatch();
@@ -268,7 +308,7 @@ final class SyncEndpoint {
         }
 
         private boolean isImmediate() {
-            return token.changeNumber() == SyncToken.INITIAL_NUMBER || options.fullState();
+            return token.changeNumber() == SyncToken.INITIAL_NUMBER || exchange.isImmediate();
         }
 
         /** Returns the number of events that the client lacks in its joined rooms, or some number above the live limit. */
@@ -293,20 +333,17 @@ final class SyncEndpoint {
             long now = time.getMonotonicMillis();
             boolean wasImmediate = isImmediate();
             token = batch.finishBatch();
-            SyncExtension.Update deviceUpdate = extension.readUpdate(viewer, extensionCursor);
-            boolean isDue = wasImmediate
-                    || deviceUpdate.isUrgent()
+            boolean isDue = exchange.readOtherSections()
+                    || wasImmediate
                     || !batch.isEmpty()
                     || ((isRolledBack || now >= deadlineMillis) && !batch.hasBacklog());
             if (isDue) {
-                String tokenText =
-                        SyncExtension.appendCursor(services.tokens().formatToken(token, viewer), deviceUpdate.cursor());
-                user.setIssuedToken(tokenText, token);
+                batch.getSections().isRolledBack = isRolledBack;
                 if (isLongPoll && !batch.isEmpty()) {
                     user.lastResponseMillis = now;
                 }
                 close();
-                response.complete(batch.toResponse(tokenText, isRolledBack, deviceUpdate.properties()));
+                response.complete(exchange.createResponse(batch.getSections(), token, batch.hasBacklog()));
                 batch.prefetchNextPages();
                 return;
             }

@@ -19,6 +19,11 @@ public interface SyncExtension {
     /** May be called several times for one request. {@code cursor} is null in an initial sync. */
     Update readUpdate(Viewer viewer, @Nullable String cursor);
 
+    /** Like {@link #readUpdate}, but neither reads nor acknowledges to-device messages. */
+    default Update readKeyUpdate(Viewer viewer, @Nullable String cursor) {
+        return new Update("", new byte[0], false);
+    }
+
     /** Returns whether an incremental sync must leave {@code room} for later. The extension wakes its members when that ends. */
     default boolean withholdsRoom(Room room) {
         return false;

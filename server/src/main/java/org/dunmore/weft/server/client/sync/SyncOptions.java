@@ -20,6 +20,8 @@ import tools.jackson.databind.JsonNode;
  * The parameters of a /sync request, other than {@code since} and {@code timeout}.
  *
  * @param maxBacklog a client that is more events behind in a room gets a window
+ * @param config what a sliding sync asks of the room; null for /sync
+ * @param resendsRoom whether the room gets a whole window and all required state, even if the client holds them
  */
 record SyncOptions(
         EventFilter room,
@@ -33,7 +35,9 @@ record SyncOptions(
         boolean includeLeave,
         boolean fullState,
         boolean useStateAfter,
-        ContentCoding coding) {
+        ContentCoding coding,
+        @Nullable RoomConfig config,
+        boolean resendsRoom) {
     private static final String GAPLESS_FLAG = "org.dunmore.weft.gapless";
     private static final int MAX_PARTIAL_VIEW_BACKLOG = 1000;
 
@@ -105,7 +109,40 @@ record SyncOptions(
                 EventFilter.getFlag(room, "include_leave"),
                 fullState,
                 useStateAfter,
-                coding);
+                coding,
+                null,
+                false);
+    }
+
+    static SyncOptions fromConfig(RoomConfig config, boolean resendsRoom) {
+        EventFilter accountData = config.hasAccountData() ? EventFilter.ALL : EventFilter.NONE;
+        return new SyncOptions(
+                EventFilter.ALL,
+                EventFilter.fromLimit(config.timelineLimit(), false),
+                EventFilter.fromLimit(0, !config.requiresAllMembers()),
+                config.hasReceipts() ? EventFilter.ALL : EventFilter.NONE,
+                accountData,
+                accountData,
+                MAX_PARTIAL_VIEW_BACKLOG,
+                /* listsThreadCounts= */ false,
+                /* includeLeave= */ true,
+                /* fullState= */ false,
+                /* useStateAfter= */ true,
+                ContentCoding.IDENTITY,
+                config,
+                resendsRoom);
+    }
+
+    boolean isSliding() {
+        return config != null;
+    }
+
+    boolean requiresState(String type, String stateKey) {
+        return config == null || config.requiresState(type, stateKey);
+    }
+
+    boolean resendsState(SyncToken since) {
+        return fullState || since.kind() == SyncToken.Kind.ROLLED_BACK;
     }
 
     /** A filter with a timeline limit or lazy loading asks for a partial view, unless it sets {@link #GAPLESS_FLAG}. */

@@ -51,6 +51,8 @@ final class SyncRegistry {
     private final Map<String, SyncUser> usersById = new HashMap<>();
     private final Int2ObjectMap<SyncRoom> roomsByNumber = new Int2ObjectOpenHashMap<>();
 
+    private final Int2ObjectMap<String> typesByRoomNumber = new Int2ObjectOpenHashMap<>();
+
     /** Changes whenever a user who had no remote invite may have one. */
     private int inviteVersion;
 
@@ -126,6 +128,13 @@ final class SyncRegistry {
             roomsByNumber.put(roomNumber, room);
         }
         return room;
+    }
+
+    /** Returns the {@code type} of the create event of {@code room}, or an empty string. */
+    String getRoomType(Room room) {
+        return typesByRoomNumber.computeIfAbsent(
+                room.getNumber(),
+                (int _) -> RoomList.parseRoomType(room.getEvent(0).getBody()));
     }
 
     /** Updates the rooms, subscriptions and local invites of {@code user}, if a member event has changed. */
@@ -301,6 +310,7 @@ final class SyncRegistry {
 
     private void removeRoom(Room room) {
         roomsByNumber.remove(room.getNumber());
+        typesByRoomNumber.remove(room.getNumber());
         deletedMemberships.addRoom(
                 room,
                 context.serverName(),

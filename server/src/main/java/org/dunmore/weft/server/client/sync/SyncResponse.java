@@ -63,9 +63,9 @@ final class SyncResponse {
             output.beginValue().writeBytes(extensionProperties);
         }
         output.beginObject("rooms").beginObject("join");
-        joinedRooms.forEach(update -> update.write(syncOutput));
+        joinedRooms.forEach(update -> writeRoom(update.toDelta(), options, syncOutput));
         output.endObject().beginObject("leave");
-        leftRooms.forEach(update -> update.write(syncOutput));
+        leftRooms.forEach(update -> writeRoom(update.toDelta(), options, syncOutput));
         // The state has the event too, because matrix-js-sdk does not apply a timeline event that it holds.
         closedRooms.forEach((roomId, event) -> {
             boolean isInTimeline = options.showsInTimeline(roomId, event);
@@ -77,5 +77,22 @@ final class SyncResponse {
         invites.write(output.endObject());
         output.endObject().endObject();
         return syncOutput.toResponse();
+    }
+
+    private static void writeRoom(RoomDelta delta, SyncOptions options, SyncOutput syncOutput) {
+        JsonOutput output = syncOutput.getJson().beginObject(delta.getRoomId().toString());
+        delta.writeState("events", output.beginObject(options.useStateAfter() ? "state_after" : "state"));
+        output.endObject().beginObject("timeline");
+        delta.writeTimeline("events", syncOutput);
+        output.endObject()
+                .writeEvents("account_data", delta.accountData())
+                .writeEvents("ephemeral", delta.ephemeralEvents());
+        if (delta.unread() != null) {
+            delta.unread().write(delta.reader().getRoom(), options.listsThreadCounts(), output);
+        }
+        if (delta.summary() != null) {
+            delta.summary().write(delta.reader().viewer(), output);
+        }
+        output.endObject();
     }
 }

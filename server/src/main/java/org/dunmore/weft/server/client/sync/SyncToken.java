@@ -68,6 +68,20 @@ record SyncToken(
         return kind == Kind.ROLLED_BACK || (kind == Kind.CURSOR_LIST && replayTimestamp > 0);
     }
 
+    /** Returns an exact token with the same change number. */
+    SyncToken replaceProgress(
+            long newStreamPosition, Map<Integer, RoomProgress> newPendingRooms, Map<RoomId, Integer> newInvites) {
+        return new SyncToken(
+                Kind.EXACT,
+                changeNumber,
+                newStreamPosition,
+                latestJoinTimestamp,
+                replayTimestamp,
+                newPendingRooms,
+                newInvites,
+                checkedRoomCount);
+    }
+
     int estimateRetainedBytes() {
         return ENTRY_BYTES * (pendingRooms.size() + invites.size());
     }

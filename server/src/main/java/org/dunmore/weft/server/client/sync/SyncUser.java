@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.graph.Room;
@@ -63,6 +64,11 @@ final class SyncUser {
 
     /** The options of the last request, which the next one nearly always repeats. */
     SyncOptions.@Nullable Parsed lastOptions;
+
+    /** The rooms in {@code m.direct} as of {@code directPosition}, for sliding sync. */
+    Set<String> directRoomIds = Set.of();
+
+    long directPosition = -1;
 
     private final EventLoop eventLoop;
     private final TimeSource time;

@@ -34,6 +34,8 @@ import tools.jackson.databind.JsonNode;
 
 /** The reading half of the Matrix client API (docs/history.md). Create it before the server receives any event. */
 public final class TimelineApi {
+    public static final String SLIDING_SYNC_FEATURE = "org.matrix.simplified_msc3575";
+
     private static final String ROOM_PATH = "/_matrix/client/v3/rooms/{roomId}";
 
     /** All waiting clients read a live event well within this time. Kept longer, it would be promoted. */
@@ -91,6 +93,8 @@ public final class TimelineApi {
         new RelationEndpoints(services, history).addRoutes(router);
         StateEndpoints state = new StateEndpoints(services);
         router.addAsyncRoute("GET", "/_matrix/client/v3/sync", sync::getSync)
+                .addAsyncRoute(
+                        "POST", "/_matrix/client/unstable/" + SLIDING_SYNC_FEATURE + "/sync", sync::getSlidingSync)
                 .addAsyncRoute("POST", "/_matrix/client/v3/search", search::searchEvents)
                 .addAsyncRoute("GET", ROOM_PATH + "/messages", history::getMessages)
                 .addAsyncRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)

@@ -138,6 +138,11 @@ public final class UnreadCount {
         writeCounts("unread_notifications", mainCounts, output);
     }
 
+    /** Writes the counts of all threads together, as properties of the current object. */
+    public void writeTotals(JsonOutput output) {
+        writeProperties(countsByThreadRoot.values().stream().reduce(Counts.ZERO, Counts::addCounts), output);
+    }
+
     private void countBlock(RoomReader reader, MessageBlock block) {
         int blockStart = position - position % MessageBlock.CAPACITY;
         int blockEnd = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
@@ -201,12 +206,15 @@ public final class UnreadCount {
     }
 
     private static void writeCounts(String name, Counts counts, JsonOutput output) {
-        output.beginObject(name)
-                .writeNumber("notification_count", counts.messageCount - counts.noticeCount)
+        writeProperties(counts, output.beginObject(name));
+        output.endObject();
+    }
+
+    private static void writeProperties(Counts counts, JsonOutput output) {
+        output.writeNumber("notification_count", counts.messageCount - counts.noticeCount)
                 .writeNumber("highlight_count", counts.highlightCount);
         if (counts.noticeCount > 0) {
             output.writeNumber("org.dunmore.weft.notice_count", counts.noticeCount);
         }
-        output.endObject();
     }
 }

@@ -1,0 +1,200 @@
+package org.dunmore.weft.server.client.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.client.render.Viewer;
+import org.dunmore.weft.server.http.Response;
+
+/** One sliding sync request. It selects rooms for a {@link SyncBatch}, and records which of them the client was sent. */
+final class SlidingExchange implements SyncExchange {
+    private static final RoomProgress UNSENT = new RoomProgress(SyncToken.INITIAL_NUMBER, 0, null);
+
+    private final SyncServices services;
+    private final SlidingConnections connections;
+    private final SlidingResponse response;
+    private final DeviceExtensions device;
+    private final Viewer viewer;
+    private final SyncUser user;
+    private final SlidingRequest request;
+    private final SlidingState state;
+    private final Map<RoomId, RoomConfig> subscriptions;
+    private final Map<String, Integer> listCounts = new LinkedHashMap<>();
+    private final Map<Room, SyncOptions> optionsByRoom = new HashMap<>();
+
+    SlidingExchange(
+            SyncServices services,
+            SlidingConnections connections,
+            SlidingResponse response,
+            DeviceExtensions device,
+            Viewer viewer,
+            SlidingRequest request,
+            SlidingState state) {
+        this.services = services;
+        this.connections = connections;
+        this.response = response;
+        this.device = device;
+        this.viewer = viewer;
+        this.request = request;
+        this.state = state;
+        user = services.registry().getUser(viewer.userId());
+        subscriptions = state.applySubscriptions(request);
+    }
+
+    @Override
+    public boolean isImmediate() {
+        return state.listCounts() == null;
+    }
+
+    @Override
+    public SyncScope selectScope(SyncToken since) {
+        RoomList rooms = new RoomList(services, user);
+        Set<RoomId> inviteRoomIds = new HashSet<>(subscriptions.keySet());
+        Map<Room, RoomConfig> configs = selectRooms(rooms, inviteRoomIds);
+        Map<Integer, RoomProgress> progressByRoom = new LinkedHashMap<>();
+        optionsByRoom.clear();
+        configs.forEach((room, config) -> {
+            SlidingState.SentRoom sent = state.sentRooms().get(room.getId());
+            if (sent == null
+                    || !sent.config().coversConfig(config)
+                    || sent.isDirect() != rooms.isDirect(room.getId())) {
+                optionsByRoom.put(room, SyncOptions.fromConfig(config, true));
+                progressByRoom.put(room.getNumber(), getProgressForResend(since, room));
+            }
+        });
+        for (int roomNumber : services.registry().listChangedRooms(user, since, false)) {
+            Room room = services.registry().getRoom(roomNumber).view().getRoom();
+            if (mayHoldRoom(room.getId()) && !progressByRoom.containsKey(roomNumber)) {
+                RoomProgress progress = services.registry().getProgress(since, viewer.userId(), room);
+                boolean wasJoined = progress.cursor() != null;
+                // A room that the user has left is in no list, but the client must learn of that.
+                RoomConfig config = configs.getOrDefault(room, isJoined(room) ? null : getDepartureConfig(room));
+                progressByRoom.put(roomNumber, progress);
+                if (config != null) {
+                    optionsByRoom.put(room, SyncOptions.fromConfig(config, !wasJoined));
+                }
+            }
+        }
+        return new SyncScope(
+                since.replaceProgress(
+                        state.hasAccountData() ? since.streamPosition() : 0, progressByRoom, since.invites()),
+                SyncOptions.fromConfig(new RoomConfig(0, Set.of(), request.hasAccountData(), false), false),
+                new IntArrayList(progressByRoom.keySet()),
+                optionsByRoom::get,
+                roomId -> inviteRoomIds.contains(roomId)
+                        || since.invites().containsKey(roomId)
+                        || mayHoldRoom(roomId)
+                        || optionsByRoom.containsKey(services.timeline().rooms().findRoom(roomId)));
+    }
+
+    @Override
+    public boolean readOtherSections() {
+        return device.readSections() || !listCounts.equals(state.listCounts());
+    }
+
+    @Override
+    public Response createResponse(SyncResponse sections, SyncToken token, boolean hasBacklog) {
+        RoomList rooms = new RoomList(services, user);
+        Map<RoomId, SlidingState.SentRoom> sentRooms =
+                sections.isEmpty() ? state.sentRooms() : new HashMap<>(state.sentRooms());
+        Stream.concat(sections.joinedRooms.stream(), sections.leftRooms.stream())
+                .map(RoomUpdate::toDelta)
+                .forEach(delta -> {
+                    SyncOptions options =
+                            requireNonNull(optionsByRoom.get(delta.reader().getRoom()));
+                    // Many redactions can fill the responses that precede the window.
+                    boolean isInitial = options.resendsRoom() && delta.isWindow();
+                    boolean isDirect = rooms.isDirect(delta.getRoomId());
+                    long descriptionHash =
+                            response.addRoom(delta, isInitial, isDirect, sentRooms.get(delta.getRoomId()));
+                    if (isInitial || !options.resendsRoom()) {
+                        sentRooms.put(
+                                delta.getRoomId(),
+                                new SlidingState.SentRoom(requireNonNull(options.config()), isDirect, descriptionHash));
+                    }
+                });
+        sections.isRolledBack = isImmediate() && state.origin() == SlidingState.Origin.ROLLED_BACK;
+        String position = connections.saveState(
+                viewer,
+                request.connectionId(),
+                new SlidingState(
+                        state.origin(),
+                        token,
+                        sentRooms,
+                        subscriptions,
+                        listCounts,
+                        request.hasAccountData(),
+                        device.getNextKeyCursor()));
+        return response.finishResponse(position, request.transactionId(), listCounts, sections, device);
+    }
+
+    /** Returns the rooms in a range or a subscription. Adds each invite that passes a list's filter to {@code inviteRoomIds}. */
+    private Map<Room, RoomConfig> selectRooms(RoomList rooms, Set<RoomId> inviteRoomIds) {
+        Map<Room, RoomConfig> configs = new LinkedHashMap<>();
+        subscriptions.forEach((roomId, config) -> {
+            Room room = services.timeline().rooms().findRoom(roomId);
+            if (room != null && user.roomNumbers.contains(room.getNumber())) {
+                configs.put(room, config);
+            }
+        });
+        List<RoomList.Entry> entries = request.lists().isEmpty() ? List.of() : rooms.listEntries();
+        request.lists().forEach((name, list) -> {
+            int index = 0;
+            for (RoomList.Entry entry : entries) {
+                if (list.filter().acceptsRoom(rooms, entry)) {
+                    if (entry.isInviteOrKnock()) {
+                        inviteRoomIds.add(entry.roomId());
+                    } else if (list.includesIndex(index)) {
+                        configs.merge(requireNonNull(entry.room()), list.room(), RoomConfig::mergeConfig);
+                    }
+                    index++;
+                }
+            }
+            listCounts.put(name, index);
+        });
+        return configs;
+    }
+
+    private RoomProgress getProgressForResend(SyncToken since, Room room) {
+        RoomProgress progress =
+                mayHoldRoom(room.getId()) ? services.registry().getProgress(since, viewer.userId(), room) : UNSENT;
+        RoomCursor cursor = progress.cursor();
+        if (cursor == null) {
+            return isJoined(room) ? progress : UNSENT;
+        }
+        return state.origin() == SlidingState.Origin.ROLLED_BACK
+                        && !state.sentRooms().containsKey(room.getId())
+                ? progress.withCursor(cursor.forgetState())
+                : progress;
+    }
+
+    private RoomConfig getDepartureConfig(Room room) {
+        SlidingState.SentRoom sent = state.sentRooms().get(room.getId());
+        return sent != null
+                ? sent.config()
+                : request.lists().values().stream()
+                        .map(SlidingRequest.ListConfig::room)
+                        .reduce(RoomConfig.EMPTY, RoomConfig::mergeConfig);
+    }
+
+    /** A connection without lists and subscriptions, such as one for encryption, follows no room. */
+    private boolean mayHoldRoom(RoomId roomId) {
+        return state.sentRooms().containsKey(roomId)
+                || (state.origin() != SlidingState.Origin.NEW
+                        && !(request.lists().isEmpty() && subscriptions.isEmpty()));
+    }
+
+    private boolean isJoined(Room room) {
+        return room.getCurrentState().getMembership(viewer.userId()) == Membership.JOIN;
+    }
+}
