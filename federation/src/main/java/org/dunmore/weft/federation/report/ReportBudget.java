@@ -4,74 +4,62 @@ import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
-import org.jspecify.annotations.Nullable;
 
-/** The bytes that the reports of one kind may cost (docs/reports.md#budgets). */
+/**
+ * The bytes that the reports of one kind may cost (docs/reports.md#budgets). Only a metered server's peers share an account:
+ * elsewhere, many neighbors or a hostile one would delay the reports of the others.
+ */
 final class ReportBudget {
     /** The headers and acknowledgements of a message and of its response. */
     private static final int EXCHANGE_OVERHEAD_BYTES = 400;
 
-    private final NodeContext context;
-    private final PeerManager peers;
-    private final TokenBucket meteredSends;
-    private final TokenBucket meteredFetches;
-    private final TokenBucket wanFetches;
-    private final TokenBucket lanFetches;
-    private final Map<Peer, TokenBucket> wanSendsByPeer = new HashMap<>();
-    private final boolean isStatus;
+    private record Account(TokenBucket sends, TokenBucket fetches) {
+        Account(int sentBytesPerSecond, int fetchedBytesPerSecond, int burstBytes) {
+            this(new TokenBucket(sentBytesPerSecond, burstBytes), new TokenBucket(fetchedBytesPerSecond, burstBytes));
+        }
+    }
 
-    ReportBudget(NodeContext context, PeerManager peers, Report.Kind kind) {
+    private final NodeContext context;
+    private final boolean isStatus;
+    private final Account meteredAccount;
+    private final Map<Peer, Account> wanAccounts = new HashMap<>();
+    private final Map<Peer, Account> lanAccounts = new HashMap<>();
+
+    ReportBudget(NodeContext context, Report.Kind kind) {
         this.context = context;
-        this.peers = peers;
         isStatus = kind == Report.Kind.STATUS;
-        meteredSends = new TokenBucket(isStatus ? 2 : 1, 16_000);
-        meteredFetches = new TokenBucket(isStatus ? 2 : 3, 16_000);
-        wanFetches = createWanBucket();
-        lanFetches = isStatus ? new TokenBucket(200, 1_000_000) : new TokenBucket(300, 4_000_000);
+        meteredAccount = isStatus ? new Account(2, 2, 16_000) : new Account(1, 3, 16_000);
     }
 
     boolean maySend(Peer peer) {
-        TokenBucket bucket = findSendBucket(peer);
-        return bucket == null || hasTokens(bucket);
+        return hasTokens(getAccount(peer).sends);
     }
 
     boolean mayFetch(Peer peer) {
-        return hasTokens(getFetchBucket(peer));
+        return hasTokens(getAccount(peer).fetches);
     }
 
     void chargeSent(Peer peer, ReportMessage response) {
-        TokenBucket bucket = findSendBucket(peer);
-        if (bucket != null) {
-            spendTokens(bucket, peer, response);
-        }
+        spendTokens(getAccount(peer).sends, response);
     }
 
     void chargeFetched(Peer peer, ReportMessage response) {
-        spendTokens(getFetchBucket(peer), peer, response);
+        spendTokens(getAccount(peer).fetches, response);
     }
 
-    private TokenBucket createWanBucket() {
-        return isStatus ? new TokenBucket(150, 256_000) : new TokenBucket(250, 128_000);
-    }
-
-    private @Nullable TokenBucket findSendBucket(Peer peer) {
+    private Account getAccount(Peer peer) {
         if (context.settings().metered()) {
-            return meteredSends;
+            return meteredAccount;
         }
-        return peer.isOverWan() ? wanSendsByPeer.computeIfAbsent(peer, _ -> createWanBucket()) : null;
-    }
-
-    private TokenBucket getFetchBucket(Peer peer) {
-        if (context.settings().metered()) {
-            return meteredFetches;
-        }
-        return peer.isOverWan() ? wanFetches : lanFetches;
+        return peer.isOverWan()
+                ? wanAccounts.computeIfAbsent(
+                        peer, _ -> isStatus ? new Account(150, 150, 500_000) : new Account(150, 150, 64_000))
+                : lanAccounts.computeIfAbsent(peer, _ -> new Account(200, 200, isStatus ? 1_000_000 : 4_000_000));
     }
 
     private boolean hasTokens(TokenBucket bucket) {
@@ -79,9 +67,9 @@ final class ReportBudget {
         return bucket.getAvailableMillis(now) <= now;
     }
 
-    private void spendTokens(TokenBucket bucket, Peer peer, ReportMessage response) {
-        int byteCount = EXCHANGE_OVERHEAD_BYTES + MessageCodec.encode(new Message.Reports(response)).length;
+    private void spendTokens(TokenBucket bucket, ReportMessage response) {
         bucket.spendTokens(
-                context.scheduler().getNow(), byteCount * peers.getSites().getShareFactor(peer));
+                context.scheduler().getNow(),
+                EXCHANGE_OVERHEAD_BYTES + MessageCodec.encode(new Message.Reports(response)).length);
     }
 }

@@ -121,10 +121,13 @@ public final class ReportExchange {
         publisher.publishStatus(streamActiveLinks().map(link -> link.connection.getPeer()));
         users.publishChanges();
         distributeChanges();
-        // The links share budgets, so a random one goes first.
+        // The first link gets the contested requests and tokens, so a random one goes first.
         List<ReportLink> activeLinks = new ArrayList<>(streamActiveLinks().toList());
         Collections.rotate(activeLinks, scheduler.drawRandom(Integer.MAX_VALUE));
-        activeLinks.forEach(link -> link.runStep(scheduler.getNow(), isHealing));
+        activeLinks.forEach(link -> link.runStep(
+                scheduler.getNow(),
+                STEP_MILLIS * (long) peers.getSites().getShareFactor(link.connection.getPeer()),
+                isHealing));
         topics.forEach(topic -> topic.store.saveReports());
         graph.updateContacts(isUpToDate());
         alarm.wakeAfter(STEP_MILLIS);

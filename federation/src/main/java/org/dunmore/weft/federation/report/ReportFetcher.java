@@ -40,7 +40,10 @@ final class ReportFetcher {
 
     /** Returns whether this server has every verifiable report that the peer is known to have. */
     boolean isUpToDate() {
-        return !hasMoreOffers && offeredHeaders.values().stream().noneMatch(this::isFetchable);
+        return polling
+                && !hasMoreOffers
+                && requestedIds.isEmpty()
+                && offeredHeaders.values().stream().noneMatch(this::isFetchable);
     }
 
     void handleOffer(ReportMessage.Offer offer) {

@@ -52,11 +52,12 @@ final class ReportLink {
         }
     }
 
-    void runStep(long now, boolean isHealing) {
+    /** Takes a step unless the last one is younger than {@code minIntervalMillis}, or this link must yield. */
+    void runStep(long now, long minIntervalMillis, boolean isHealing) {
         Peer peer = connection.getPeer();
         boolean yields =
                 isHealing || (peer.isOverWan() && (peer.isPathSaturated() || connection.getBatchIntervalMillis() > 0));
-        if (yields && now - lastStepMillis < HEAL_STEP_MILLIS) {
+        if (now - lastStepMillis < Math.max(minIntervalMillis, yields ? HEAL_STEP_MILLIS : 0)) {
             return;
         }
         lastStepMillis = now;

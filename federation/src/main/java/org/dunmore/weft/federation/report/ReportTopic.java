@@ -27,7 +27,7 @@ final class ReportTopic {
 
     ReportTopic(NodeContext context, PeerManager peers, Report.Kind kind, IntConsumer changeListener) {
         store = new ReportStore(context, peers, kind, changeListener.andThen(changedIndexes::set));
-        budget = new ReportBudget(context, peers, kind);
+        budget = new ReportBudget(context, kind);
         offeredCount = store.countReports();
     }
 

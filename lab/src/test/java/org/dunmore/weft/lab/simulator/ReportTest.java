@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.ForwardingProtocol;
 import org.dunmore.weft.federation.report.ListedUser;
@@ -187,6 +188,55 @@ class ReportTest {
                 .isLessThan(8000);
         publishUsers(fixture.servers.get(5), List.of(new ListedUser("amal", "أمل")));
         fixture.waitUntil(() -> getNamesByUserId(fixture.servers.getFirst()).containsValue("أمل"), IDLE_MILLIS);
+    }
+
+    @Test
+    void seedWithManyNeighborsPassesAChangeOnPromptly() {
+        ReportFixture fixture = new ReportFixture(1, 100, 1);
+        fixture.servers.forEach(server -> server.setSeeds(fixture.simulation.selectServers(0)));
+        fixture.simulation.startServers();
+        fixture.simulation.runFor(40_000);
+        SimulatedServer subject = fixture.servers.getLast();
+
+        subject.getProcess().runTask(() -> subject.getNode().getReports().recordHealth(FULL_DISK));
+
+        fixture.waitUntil(
+                () -> findReport(fixture.servers.getFirst(), subject).health().equals(FULL_DISK), 40_000);
+    }
+
+    @Test
+    void outageOfAMeteredServerShowsWithinSixMinutes() {
+        ReportFixture fixture = new ReportFixture(1, 6, 1);
+        SimulatedServer metered = fixture.servers.getLast();
+        metered.setMetered(true);
+        fixture.startServers();
+        fixture.simulation.runFor(IDLE_MILLIS);
+
+        metered.cutPower();
+
+        fixture.awaitContact(fixture.listOthers(List.of(metered)), List.of(metered), Contact.UNREACHABLE, 360_000);
+    }
+
+    @Test
+    void userListsWaitForAGapWhileStatusReportsPass() {
+        ReportFixture fixture = new ReportFixture(1, 2, 1);
+        Simulation simulation = fixture.simulation;
+        fixture.startServers();
+        RoomId roomId = simulation.createRoom(fixture.servers);
+        SimulatedServer source = fixture.servers.getFirst();
+        SimulatedServer camp = fixture.servers.getLast();
+        simulation.getNetwork().isolateServer(camp);
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, 6000, 3000));
+        simulation.runFor(TIMEOUT_MILLIS);
+        publishUsers(source, fixture.createUsers(2000));
+        camp.getProcess().runTask(() -> camp.getNode().getReports().recordHealth(FULL_DISK));
+
+        simulation.getNetwork().healNetwork();
+        fixture.waitUntil(() -> simulation.hasConverged(roomId, fixture.servers), IDLE_MILLIS);
+
+        assertThat(findReport(source, camp).health()).isEqualTo(FULL_DISK);
+        assertThat(getNamesByUserId(camp)).hasSize(1);
+        fixture.waitUntil(() -> getNamesByUserId(camp).size() == 2000, IDLE_MILLIS);
     }
 
     private static ReportFixture startCamps() {

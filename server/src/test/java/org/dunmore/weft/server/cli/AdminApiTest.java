@@ -1,14 +1,8 @@
 package org.dunmore.weft.server.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +59,8 @@ class AdminApiTest extends FederationFixture {
         for (String path : List.of(
                 "/",
                 roomPath,
+                "/federation",
+                AdminApi.PATH_PREFIX + "/federation",
                 AdminApi.PATH_PREFIX + roomPath,
                 AdminApi.PATH_PREFIX + "/users",
                 AdminApi.PATH_PREFIX + "/status")) {
@@ -138,24 +134,5 @@ class AdminApiTest extends FederationFixture {
                         "password",
                         password));
         return new JsonClient(alice.baseUrl(), session.path("access_token").asString());
-    }
-
-    private String getToken() {
-        return federation.createAdminClient("north").token();
-    }
-
-    private static String encodeBasic(String password) {
-        return "Basic " + Base64.getEncoder().encodeToString(("admin:" + password).getBytes(UTF_8));
-    }
-
-    private HttpResponse<String> fetchPath(String path, String authorization) throws Exception {
-        URI uri = URI.create(federation.createAdminClient("north").baseUrl()).resolve(path);
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            return client.send(
-                    HttpRequest.newBuilder(uri)
-                            .header("Authorization", authorization)
-                            .build(),
-                    HttpResponse.BodyHandlers.ofString());
-        }
     }
 }

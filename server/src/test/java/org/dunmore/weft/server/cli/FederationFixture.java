@@ -1,10 +1,16 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,5 +73,24 @@ abstract class FederationFixture {
 
     void awaitEqualRooms() throws InterruptedException {
         waitUntil(() -> getSummary("north").equals(getSummary("south")));
+    }
+
+    String getToken() {
+        return federation.createAdminClient("north").token();
+    }
+
+    static String encodeBasic(String password) {
+        return "Basic " + Base64.getEncoder().encodeToString(("admin:" + password).getBytes(UTF_8));
+    }
+
+    HttpResponse<String> fetchPath(String path, String authorization) throws Exception {
+        URI uri = URI.create(federation.createAdminClient("north").baseUrl()).resolve(path);
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(
+                    HttpRequest.newBuilder(uri)
+                            .header("Authorization", authorization)
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
     }
 }
