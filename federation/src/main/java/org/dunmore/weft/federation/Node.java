@@ -30,6 +30,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.ban.AdvanceBans;
 import org.dunmore.weft.federation.bundle.Bundles;
 import org.dunmore.weft.federation.catchup.SourceStatus;
 import org.dunmore.weft.federation.compression.BatchingProtocol;
@@ -114,6 +115,7 @@ public final class Node implements Protocol, RoomGateway {
     private final OwnEventDelivery ownEvents;
     private final Relays relays;
     private final Offers offers;
+    private final AdvanceBans advanceBans;
     private final OriginProbes originProbes;
     private final RemovalSearch removalSearch;
     private final RoomComparison roomComparison;
@@ -167,6 +169,8 @@ public final class Node implements Protocol, RoomGateway {
         invites = new Invites(context, peers, outbox, pulls, this);
         new RemovalDelivery(context, outbox).startDelivery();
         offers = new Offers(context);
+        advanceBans = new AdvanceBans(context, peers.getDirectory(), replicator, pulls);
+        advanceBans.startPulling();
         receipts = new ReceiptExchange(context, peers, replicator);
         originProbes = new OriginProbes(scheduler, peers, replicator, outbox);
         removalSearch = new RemovalSearch(context, peers, replicator, recovery::isReady);
@@ -519,6 +523,11 @@ public final class Node implements Protocol, RoomGateway {
             }
         }
         return state;
+    }
+
+    @Override
+    public @Nullable String findAdvanceBanSender(Room room, String userId) {
+        return advanceBans.findBanSender(room, userId);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.view.OriginProbe;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
@@ -17,6 +18,7 @@ import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.report.UserDirectory;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
+import org.jspecify.annotations.Nullable;
 
 /** What the client API needs from federation. Futures complete on the protocol's thread, by a timeout at the latest. */
 public interface RoomGateway {
@@ -101,6 +103,10 @@ public interface RoomGateway {
 
     /** Returns whether any peer claims that events are on their way, also one whose join has not arrived. */
     boolean hasPendingEvents(RoomId roomId);
+
+    /** Returns the sender of a ban of {@code userId} that waits behind pending events of {@code room}, or null. */
+    @Nullable
+    String findAdvanceBanSender(Room room, String userId);
 
     /** Asks the reachable member servers whether they hold an event, and counts those that do, this one included. */
     CompletableFuture<Integer> countHolders(RoomId roomId, EventId eventId);

@@ -222,7 +222,8 @@ public final class PendingRestrictions {
         return membership == Membership.JOIN || membership == Membership.INVITE;
     }
 
-    private static Membership parseMembership(EventBody body) {
+    /** Returns {@link Membership#NONE} unless {@code body} is a member event. */
+    public static Membership parseMembership(EventBody body) {
         return body.isState() && body.type().equals(EventTypes.MEMBER)
                 ? Membership.parse(parseContent(body).path("membership").stringValue(""))
                 : Membership.NONE;

@@ -230,7 +230,7 @@ public final class Room {
     }
 
     /** Returns the stored signature of {@code event}, or a new one if this server has its origin's key, or null. */
-    byte @Nullable [] findSignature(StoredEvent event) {
+    public byte @Nullable [] findSignature(StoredEvent event) {
         byte[] signature = event.getSignature();
         return signature != null ? signature : registry.signOwnEvent(this, event);
     }

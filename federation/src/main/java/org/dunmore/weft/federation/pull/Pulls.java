@@ -65,6 +65,13 @@ public final class Pulls {
         startDelivery(new Key(subject, recipient, PullStep.NOTICE));
     }
 
+    /** Stops the notice and the request for {@code target}. */
+    public void cancelDeliveries(PullSubject subject, PullTarget target) {
+        Stream.of(PullStep.NOTICE, PullStep.REQUEST)
+                .flatMap(step -> Stream.ofNullable(deliveries.remove(new Key(subject, target, step))))
+                .forEach(outbox::cancelDelivery);
+    }
+
     /** Returns the cost of {@code message}. */
     public long handleMessage(Connection connection, Pull message) {
         PullTopic topic = topics.get(message.subject());

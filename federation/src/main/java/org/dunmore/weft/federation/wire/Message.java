@@ -407,7 +407,8 @@ public sealed interface Message {
     /** Selects the format of the payloads of a {@link Pull}. */
     enum PullSubject {
         INVITES,
-        PROOFS
+        PROOFS,
+        BANS
     }
 
     enum PullStep {

@@ -53,6 +53,7 @@ final class FakeGateway implements RoomGateway {
     ReplicatedStore replicatedStore;
     boolean logVerified = true;
     final FakeMailbox mailbox = new FakeMailbox();
+    final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
@@ -226,6 +227,11 @@ final class FakeGateway implements RoomGateway {
     @Override
     public CatchUpState getCatchUpState() {
         return CatchUpState.NONE;
+    }
+
+    @Override
+    public String findAdvanceBanSender(Room room, String userId) {
+        return advanceBanSenders.get(userId);
     }
 
     @Override

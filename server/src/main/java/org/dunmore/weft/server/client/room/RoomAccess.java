@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
@@ -136,6 +137,13 @@ public final class RoomAccess {
                     "this server's earlier events of room " + room.getId() + " have not returned yet");
         }
         room.getRestrictions().requirePermitted(room, body);
+        String banSender = context.gateway().findAdvanceBanSender(room, body.sender());
+        boolean isLeaving =
+                body.sender().equals(body.stateKey()) && PendingRestrictions.parseMembership(body) == Membership.LEAVE;
+        if (banSender != null && !isLeaving) {
+            throw new UnauthorizedException(
+                    "the user was banned by " + banSender + " in an event that this server is still receiving");
+        }
         return accounts.authorMarkedEvent(room, body);
     }
 
