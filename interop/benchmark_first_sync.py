@@ -61,9 +61,9 @@ def fill_room(user: User, room_id: str, message_count: int) -> None:
                     key.data.close()
 
 
-def read_url(url: str, token: str) -> tuple[int, bytes]:
+def read_url(url: str, token: str, data: bytes | None = None) -> tuple[int, bytes]:
     """Returns the size of the body as transferred, and the decoded body."""
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}", "Accept-Encoding": "gzip"})
+    request = urllib.request.Request(url, data, {"Authorization": f"Bearer {token}", "Accept-Encoding": "gzip"})
     with urllib.request.urlopen(request, timeout=120) as response:
         body = response.read()
         return len(body), gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body

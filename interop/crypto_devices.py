@@ -26,9 +26,9 @@ class Device:
 class SdkDevice(Device):
     """Syncs continuously, in a process of its own."""
 
-    def __init__(self, user):
+    def __init__(self, user, sync_api="classic"):
         super().__init__(user)
-        command = ["node", SCRIPT, user.url, user.user_id, self.device_id, user.token]
+        command = ["node", SCRIPT, user.url, user.user_id, self.device_id, user.token, sync_api]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         wait_until(f"{user.user_id} has uploaded keys", self.count_one_time_keys)
 

@@ -1,16 +1,18 @@
 // One device of matrix-js-sdk with Rust cryptography. Each input line is a JSON command, and gets one line of JSON.
-// Arguments: the server's URL, the user's ID, the device's ID and the access token.
+// Arguments: the server's URL, the user's ID, the device's ID, the access token and optionally "sliding".
 import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
 import { ClientEvent, createClient, MatrixEvent, SyncState } from "matrix-js-sdk";
 import { decodeRecoveryKey } from "matrix-js-sdk/lib/crypto-api/index.js";
+import { SlidingSync } from "matrix-js-sdk/lib/sliding-sync.js";
 
 const POLL_MILLIS = 20;
+const SYNC_TIMEOUT_MILLIS = 30_000;
 
 // The SDK logs through the console, and standard output carries the results.
 console.log = console.debug = console.info = console.warn = console.error = () => {};
 
-const [baseUrl = "", userId = "", deviceId = "", accessToken] = process.argv.slice(2);
+const [baseUrl = "", userId = "", deviceId = "", accessToken, syncApi] = process.argv.slice(2);
 let recoveryKey = "";
 const client = createClient({
   baseUrl,
@@ -29,7 +31,18 @@ if (!cryptoApi) {
 const firstSync = new Promise<void>((resolve) =>
   client.on(ClientEvent.Sync, (state) => state === SyncState.Syncing && resolve()),
 );
-await Promise.all([firstSync, client.startClient({ lazyLoadMembers: true })]);
+const roomConfig = {
+  timeline_limit: 10,
+  required_state: [
+    ["*", "*"],
+    ["m.room.member", "$LAZY"],
+    ["m.room.member", "$ME"],
+  ],
+};
+const lists = new Map([["all", { ...roomConfig, ranges: [[0, 19]] }]]);
+const slidingSync =
+  syncApi === "sliding" ? new SlidingSync(baseUrl, lists, roomConfig, client, SYNC_TIMEOUT_MILLIS) : undefined;
+await Promise.all([firstSync, client.startClient({ lazyLoadMembers: true, slidingSync })]);
 
 const commands: Record<string, (...parameters: never[]) => Promise<unknown>> = {
   async sendMessages(roomId: string, memberCount: number, bodies: string[]) {
@@ -43,6 +56,25 @@ const commands: Record<string, (...parameters: never[]) => Promise<unknown>> = {
     for (const body of bodies) {
       await client.sendTextMessage(roomId, body);
     }
+  },
+
+  /** Returns what the SDK shows of a room, from its sync responses alone. */
+  async describeRoom(roomId: string) {
+    const room = client.getRoom(roomId);
+    return {
+      name: room?.name,
+      membership: room?.getMyMembership(),
+      tags: Object.keys(room?.tags ?? {}),
+      readers: room
+        ?.getJoinedMembers()
+        .map((member) => member.userId)
+        .filter((id) => room.getEventReadUpTo(id, true)),
+      bodies: room
+        ?.getLiveTimeline()
+        .getEvents()
+        .flatMap((event) => event.getContent().body ?? [])
+        .sort(),
+    };
   },
 
   /** Returns the body of each event, or null if its key has not arrived. */
