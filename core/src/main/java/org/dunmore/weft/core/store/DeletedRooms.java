@@ -64,6 +64,8 @@ public final class DeletedRooms {
             Table.READER_COUNTS,
             Table.ROOM_CHANGES,
             Table.FEED_CURSORS,
+            Table.ROOM_TYPES,
+            Table.TYPING_STAMPS,
             Table.MESSAGE_BLOCKS,
             Table.ERASED_THREAD_ROOTS,
             Table.SEARCH_FILTERS,

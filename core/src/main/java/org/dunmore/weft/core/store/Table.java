@@ -133,8 +133,10 @@ public enum Table {
     FLOODING_KEYS(0x90),
     DELIVERED_FORKS(0x91),
 
-    // Change feed: 0x92-0x97
+    // Change feed and sync: 0x92-0x97
     FEED_CURSORS(0x92),
+    ROOM_TYPES(0x93),
+    TYPING_STAMPS(0x94),
 
     // Server log: 0xA0-0xAF
     LOG_ID(0xA0, Kind.PRIMARY),

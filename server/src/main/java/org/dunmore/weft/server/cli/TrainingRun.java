@@ -5,11 +5,13 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.dunmore.weft.server.client.sync.TimelineApi;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -50,6 +52,7 @@ public final class TrainingRun {
                         .asString();
             }
             receiver.get("/rooms/" + roomId + "/messages?dir=b&limit=500");
+            requestSlidingSync(receiver);
             sender.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.topic", Map.of("topic", MULTILINGUAL_TEXT));
             for (int index = 0; index < SEARCH_COUNT; index++) {
                 sender.post(
@@ -62,6 +65,27 @@ public final class TrainingRun {
             healSplit(federation, roomId, sender, receiver, since);
         }
         System.exit(0);
+    }
+
+    private static void requestSlidingSync(JsonClient user) {
+        Map<String, Object> list = Map.of(
+                "timeline_limit",
+                10,
+                "required_state",
+                List.of(List.of("*", "*")),
+                "ranges",
+                List.of(List.of(0, 19)),
+                "filters",
+                Map.of("not_room_types", List.of("m.space")));
+        Map<String, Object> enabled = Map.of("enabled", true);
+        new JsonClient(user.baseUrl().replace("/v3", "/unstable/" + TimelineApi.SLIDING_SYNC_FEATURE), user.token())
+                .post(
+                        "/sync",
+                        Map.of(
+                                "lists",
+                                Map.of("all", list),
+                                "extensions",
+                                Map.of("e2ee", enabled, "to_device", enabled, "account_data", enabled)));
     }
 
     private static void sendConnectionBurst(JsonClient user, String path) throws IOException {

@@ -35,7 +35,8 @@ final class CapabilityEndpoints {
         String capabilities = """
             {"capabilities":{"m.room_versions":{"default":"%s","available":{%s}},
             "m.change_password":{"enabled":true},"m.set_displayname":{"enabled":true},
-            "m.set_avatar_url":{"enabled":false},"m.profile_fields":{"enabled":true,"allowed":["displayname"]},
+            "m.set_avatar_url":{"enabled":true},
+            "m.profile_fields":{"enabled":true,"allowed":["displayname","avatar_url"]},
             "m.3pid_changes":{"enabled":false},"m.get_login_token":{"enabled":false}}}""".formatted(
                         context.config().client().defaultRoomVersion().getIdentifier(),
                         RoomVersion.listIdentifiers().stream()

@@ -27,6 +27,8 @@ import org.dunmore.weft.server.client.room.RoomUpgrades;
 import org.dunmore.weft.server.client.room.RoomUsage;
 import org.dunmore.weft.server.client.room.SendEndpoints;
 import org.dunmore.weft.server.client.room.ServerNotices;
+import org.dunmore.weft.server.client.room.SpaceHierarchy;
+import org.dunmore.weft.server.client.room.SpaceRooms;
 import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.search.UserPublisher;
 import org.dunmore.weft.server.client.search.UserSearch;
@@ -37,6 +39,7 @@ import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.Receipts;
+import org.dunmore.weft.server.client.userdata.TypingUsers;
 import org.dunmore.weft.server.http.Router;
 
 /** The Matrix client-server API of one server. Create and use it on the event loop. */
@@ -87,6 +90,7 @@ public final class ClientApi {
         roomUsage = new RoomUsage(context, accounts, memberships);
         aliases.addRoutes(routes);
         directory.addRoutes(routes);
+        new SpaceHierarchy(new SpaceRooms(context, queries, directory, this::getView)).addRoutes(routes);
         UserPublisher.startPublishing(context, accounts, profiles);
         new UserSearch(context, accounts, profiles, room -> getTimeline().getView(room)).addRoutes(routes);
         new CreateRoomEndpoint(context, memberships, aliases, directory, transactions).addRoutes(routes);
@@ -109,9 +113,14 @@ public final class ClientApi {
         filters.addRoutes(routes);
         accountData.addRoutes(routes);
         receipts.addRoutes(routes);
+        TypingUsers typing =
+                new TypingUsers(context, stream, room -> getTimeline().wakeMembers(room));
+        typing.addRoutes(routes, rooms);
         timeline = new TimelineApi(
-                context, new UserData(routes, transactions, memberships, filters, stream, accountData, receipts));
+                context,
+                new UserData(routes, transactions, memberships, filters, stream, accountData, receipts, typing));
         timeline.addRoutes(router);
+        typing.loadStamps();
         upgrades = new RoomUpgrades(
                 new RoomUpgrades.Services(
                         context, rooms, memberships, aliases, directory, accountData::copyRoomSettings),

@@ -14,6 +14,7 @@ import org.dunmore.weft.server.client.room.Transactions;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.Receipts;
+import org.dunmore.weft.server.client.userdata.TypingUsers;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -26,7 +27,8 @@ record UserData(
         Filters filters,
         Counter stream,
         AccountData accountData,
-        Receipts receipts)
+        Receipts receipts,
+        TypingUsers typing)
         implements UserDataSource {
     @Override
     public Viewer authenticateRequest(Request request) {
@@ -62,6 +64,11 @@ record UserData(
     @Override
     public byte @Nullable [] getReceiptEvent(String userId, Room room, long sincePosition) {
         return receipts.renderEvent(userId, room, sincePosition);
+    }
+
+    @Override
+    public byte @Nullable [] getTypingEvent(Room room, long sincePosition) {
+        return typing.renderEvent(room, sincePosition);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.feed;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ public final class ChangeLog {
     /** Each room's latest versions, ascending. The rooms are in the order of their last change. */
     private final SequencedMap<Integer, List<RoomVersion>> versionsByRoomNumber = new LinkedHashMap<>();
 
+    private final Int2LongMap appendNumbersByRoomNumber = new Int2LongOpenHashMap();
     private final long startNumber;
     private long lastNumber;
 
@@ -51,6 +54,7 @@ public final class ChangeLog {
                 .forEach(entry -> {
                     versionsByRoomNumber.put(entry.getKey(), new ArrayList<>(List.of(entry.getValue())));
                     lastNumber = entry.getValue().lastNumber;
+                    appendNumbersByRoomNumber.put((int) entry.getKey(), lastNumber);
                 });
         byte[] minNumber = store.get(MIN_NUMBER_KEY);
         lastNumber = Math.max(lastNumber, minNumber == null ? 0 : ByteReader.getLong(minNumber, 0));
@@ -87,6 +91,9 @@ public final class ChangeLog {
         List<RoomVersion> versions = versionsByRoomNumber.computeIfAbsent(room.getNumber(), _ -> new ArrayList<>(1));
         versionsByRoomNumber.putLast(room.getNumber(), versions);
         long firstNumber = ++lastNumber;
+        if (versions.isEmpty() || versions.getLast().length != room.getLength()) {
+            appendNumbersByRoomNumber.put(room.getNumber(), lastNumber);
+        }
         if (!versions.isEmpty() && versions.getLast().firstNumber > issuedNumber) {
             firstNumber = versions.removeLast().firstNumber;
         } else if (versions.size() == MAX_CACHED_VERSIONS) {
@@ -106,12 +113,18 @@ public final class ChangeLog {
 
     public void removeRoom(Room room) {
         versionsByRoomNumber.remove(room.getNumber());
+        appendNumbersByRoomNumber.remove(room.getNumber());
         store.put(MIN_NUMBER_KEY, new ByteWriter().writeLong(lastNumber).toByteArray());
     }
 
     public RoomVersion getLatestVersion(int roomNumber) {
         List<RoomVersion> versions = versionsByRoomNumber.get(roomNumber);
         return versions == null ? RoomVersion.ABSENT : versions.getLast();
+    }
+
+    /** Returns the number of the last change that added events to a room, or of its last change before the start. */
+    public long getAppendNumber(int roomNumber) {
+        return appendNumbersByRoomNumber.get(roomNumber);
     }
 
     /** Returns the version that the room had when {@code changeNumber} was issued. */

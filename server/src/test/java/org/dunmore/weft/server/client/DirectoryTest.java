@@ -114,6 +114,22 @@ class DirectoryTest {
     }
 
     @Test
+    void avatarReachesRoomsAndOtherServersAndKeepsTheName() {
+        String path = "/profile/@amal:a.test";
+        amal.put(path + "/avatar_url", "{'avatar_url':'https://a.test/face'}").assertError(400, "M_INVALID_PARAM");
+        amal.put(path + "/avatar_url", "{'avatar_url':'mxc://a.test/face'}").assertOk();
+        amal.put(path + "/displayname", "{'displayname':'Amal'}").assertOk();
+        remoteUser.get(path + "/avatar_url").assertBody("{'avatar_url':'mxc://a.test/face'}");
+        assertThat(server.getStateContent(roomId, "m.room.member", "@amal:a.test"))
+                .contains("Amal", "mxc://a.test/face");
+        amal.put(path + "/avatar_url", "{'avatar_url':''}").assertOk();
+        remoteUser.get(path).assertBody("{'displayname':'Amal'}");
+        assertThat(server.getStateContent(roomId, "m.room.member", "@amal:a.test"))
+                .contains("Amal")
+                .doesNotContain("avatar_url");
+    }
+
+    @Test
     void displayNameReachesRoomsAndOtherServers() {
         amal.put("/profile/@amal:a.test/displayname", "{'displayname':'أمل'}").assertOk();
         for (String joinedRoomId : List.of(roomId, amal.createRoom("{}"))) {

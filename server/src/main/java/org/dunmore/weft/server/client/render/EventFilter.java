@@ -151,7 +151,7 @@ public record EventFilter(
                         .toList();
     }
 
-    private boolean acceptsType(String type) {
+    public boolean acceptsType(String type) {
         return (types == null || types.matchesType(type)) && !notTypes.matchesType(type);
     }
 

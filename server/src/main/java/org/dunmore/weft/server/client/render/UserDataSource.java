@@ -31,6 +31,9 @@ public interface UserDataSource {
     /** Returns an {@code m.receipt} event with the receipts stamped after {@code sincePosition}, if there are any. */
     byte @Nullable [] getReceiptEvent(String userId, Room room, long sincePosition);
 
+    /** Returns an {@code m.typing} event if the room's typing users changed after {@code sincePosition}. */
+    byte @Nullable [] getTypingEvent(Room room, long sincePosition);
+
     /** Returns what the user's receipts that were stamped after {@code sincePosition} cover. */
     List<ReadMarker> getReadMarkers(String userId, Room room, long sincePosition);
 

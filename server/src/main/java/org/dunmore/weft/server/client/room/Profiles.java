@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
@@ -27,11 +28,14 @@ import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Display names. A change is copied into the user's member event in each joined room. */
+/** Display names and avatars. A change is copied into the user's member event in each joined room. */
 public final class Profiles {
     private static final String QUERY_TYPE = "profile";
     private static final String DISPLAY_NAME = "displayname";
+    private static final String AVATAR_URL = "avatar_url";
+    private static final List<String> FIELDS = List.of(DISPLAY_NAME, AVATAR_URL);
     private static final int MAX_DISPLAY_NAME_BYTES = 256;
+    private static final Pattern MEDIA_URI = Pattern.compile("mxc://[\\w.:\\[\\]-]{1,255}/[\\w-]{1,255}");
 
     private final RoomAccess rooms;
     private final Accounts accounts;
@@ -67,16 +71,17 @@ public final class Profiles {
                 (request, session) -> setProfile(
                         routes,
                         request,
-                        requireOwnDisplayName(request, session),
-                        parseProfile(JsonFields.parseBody(request).requireProperty(DISPLAY_NAME))));
+                        requireOwnField(request, session),
+                        parseProfile(
+                                JsonFields.parseBody(request).requireProperty(request.getPathParameter("field")))));
         routes.addAsyncWriteRoute(
                 "DELETE",
                 "/profile/{userId}/{field}",
-                (request, session) -> setProfile(
-                        routes, request, requireOwnDisplayName(request, session), JsonFields.createObject()));
+                (request, session) ->
+                        setProfile(routes, request, requireOwnField(request, session), JsonFields.createObject()));
     }
 
-    /** Returns an empty object unless {@code userId} is a local user with a display name. */
+    /** Returns an empty object unless {@code userId} is a local user with a display name or an avatar. */
     public ObjectNode getLocalProfile(String userId) {
         return Objects.requireNonNullElseGet(profiles.find(userId), JsonFields::createObject);
     }
@@ -94,7 +99,7 @@ public final class Profiles {
             if (!profile.has(field)) {
                 throw MatrixException.createNotFoundError("the profile has no such field");
             }
-            return Response.fromJson(profile);
+            return Response.fromJson(profile.retain(field));
         });
     }
 
@@ -107,19 +112,21 @@ public final class Profiles {
                 Profiles::parseProfile);
     }
 
-    /** Returns {@code session} if the path names the display name of its user. */
-    private static Session requireOwnDisplayName(Request request, Session session) {
+    /** Returns {@code session} if the path names a profile field of its user. */
+    private static Session requireOwnField(Request request, Session session) {
         SessionRouter.requireOwnUserId(request, session);
-        if (!request.getPathParameter("field").equals(DISPLAY_NAME)) {
-            throw MatrixException.createForbiddenError("the only profile field of this server is " + DISPLAY_NAME);
+        if (!FIELDS.contains(request.getPathParameter("field"))) {
+            throw MatrixException.createForbiddenError("the profile fields of this server are " + FIELDS);
         }
         return session;
     }
 
-    /** Updates one room a task. A room that still waits for an earlier change gets only the latest name. */
+    /** Takes the field in the path from {@code values}, and updates one room a task. A room that still waits for an earlier change gets only the latest profile. */
     private CompletableFuture<Response> setProfile(
-            SessionRouter routes, Request request, Session session, ObjectNode profile) {
+            SessionRouter routes, Request request, Session session, ObjectNode values) {
         String userId = session.userId();
+        String field = request.getPathParameter("field");
+        ObjectNode profile = getLocalProfile(userId).deepCopy().without(field).setAll(values.retain(field));
         List<Room> joinedRooms = rooms.listJoinedRooms(userId);
         if (!profile.equals(getLocalProfile(userId))) {
             routes.admitBulkEvents(session, joinedRooms.size());
@@ -138,9 +145,8 @@ public final class Profiles {
     }
 
     private static boolean isOutdated(Room room, String userId, ObjectNode profile) {
-        return !RoomAccess.getStateContent(room, EventTypes.MEMBER, userId)
-                .path(DISPLAY_NAME)
-                .equals(profile.path(DISPLAY_NAME));
+        ObjectNode member = RoomAccess.getStateContent(room, EventTypes.MEMBER, userId);
+        return FIELDS.stream().anyMatch(field -> !member.path(field).equals(profile.path(field)));
     }
 
     private void updateMemberEvent(Room room, String userId) {
@@ -164,11 +170,17 @@ public final class Profiles {
 
     public static ObjectNode parseProfile(JsonFields fields) {
         String displayName = fields.findString(DISPLAY_NAME, MAX_DISPLAY_NAME_BYTES);
+        String avatarUrl = fields.getString(AVATAR_URL, "");
         ObjectNode profile = JsonFields.createObject();
+        if (MEDIA_URI.matcher(avatarUrl).matches()) {
+            profile.put(AVATAR_URL, avatarUrl);
+        } else if (!avatarUrl.isEmpty()) {
+            throw MatrixException.createInvalidParameterError(AVATAR_URL + " must be an mxc URI");
+        }
         return displayName == null || displayName.isEmpty() ? profile : profile.put(DISPLAY_NAME, displayName);
     }
 
-    /** The rooms that await a user's current name. All concurrent changes get their response when none is left. */
+    /** The rooms that await a user's current profile. All concurrent changes get their response when none is left. */
     private final class Propagation {
         final CompletableFuture<Response> response = new CompletableFuture<>();
         private final String userId;

@@ -97,7 +97,7 @@ final class PublishedRooms {
         return CompletableFuture.completedFuture(null);
     }
 
-    private Listing createListing(Room room) {
+    Listing createListing(Room room) {
         int[] joinedCount = {0};
         room.getCurrentState().forEach(event -> joinedCount[0] += event.getMembership() == Membership.JOIN ? 1 : 0);
         String roomType = findText(room, EventTypes.CREATE, "type");

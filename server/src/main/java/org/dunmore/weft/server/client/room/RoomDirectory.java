@@ -138,19 +138,29 @@ public final class RoomDirectory {
                 : queries.sendQuery(serverName, QUERY_TYPE, query, renderer);
     }
 
+    /** Returns what the directory shows or would show of {@code room}. */
+    ObjectNode describeRoom(Room room) {
+        return publishedRooms.createListing(room).json();
+    }
+
+    /** Returns the known properties of a result of {@link #describeRoom}, which may be from another server. */
+    static ObjectNode parseEntry(JsonFields room) {
+        ObjectNode entry = JsonFields.createObject()
+                .put("room_id", RoomId.parse(room.getString("room_id")).toString())
+                .put("num_joined_members", room.getCount("num_joined_members", 0))
+                .put("join_rule", room.getString("join_rule"))
+                .put("world_readable", room.getBoolean("world_readable", false))
+                .put("guest_can_join", false);
+        OPTIONAL_PROPERTIES.forEach(name -> entry.put(name, room.findString(name)));
+        return entry.removeNulls();
+    }
+
     private static ObjectNode renderPage(JsonFields result, int offset, int pageSize) {
         int totalCount = result.getCount("total", 0);
         ObjectNode page = JsonFields.createObject().put("total_room_count_estimate", totalCount);
         ArrayNode chunk = page.putArray("chunk");
         for (JsonFields room : result.getObjects("rooms")) {
-            ObjectNode entry = chunk.addObject()
-                    .put("room_id", RoomId.parse(room.getString("room_id")).toString())
-                    .put("num_joined_members", room.getCount("num_joined_members", 0))
-                    .put("join_rule", room.getString("join_rule"))
-                    .put("world_readable", room.getBoolean("world_readable", false))
-                    .put("guest_can_join", false);
-            OPTIONAL_PROPERTIES.forEach(name -> entry.put(name, room.findString(name)));
-            entry.removeNulls();
+            chunk.add(parseEntry(room));
         }
         if (!chunk.isEmpty() && offset + chunk.size() < totalCount) {
             page.put("next_batch", Integer.toString(offset + chunk.size()));

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.sync;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.client.history.HistoryToken;
 import org.dunmore.weft.server.client.render.JsonOutput;
@@ -28,11 +29,18 @@ record RoomDelta(
         HistoryToken previousBatch,
         int endPosition,
         List<byte[]> accountData,
-        List<byte[]> ephemeralEvents,
+        List<byte[]> receiptEvents,
+        List<byte[]> typingEvents,
         @Nullable UnreadCount unread,
         RoomSummaries.@Nullable Summary summary) {
     RoomId getRoomId() {
         return reader.getRoom().getId();
+    }
+
+    List<byte[]> listEphemeralEvents() {
+        return typingEvents.isEmpty()
+                ? receiptEvents
+                : Stream.concat(receiptEvents.stream(), typingEvents.stream()).toList();
     }
 
     void writeState(String name, JsonOutput output) {

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.sync;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,7 +26,6 @@ import tools.jackson.databind.JsonNode;
 
 /** The rooms from which a user's sliding sync lists select. It is valid within one task of the event loop. */
 final class RoomList {
-    private static final int MAX_TYPE_LENGTH = 255;
 
     /** Invites sort last, so that a flood of them displaces no joined room from a range. */
     private static final long INVITE_NUMBER = -1;
@@ -61,12 +62,7 @@ final class RoomList {
         userData = services.timeline().userData();
     }
 
-    static String parseRoomType(EventBody create) {
-        String type = Contents.parseContent(create).path("type").stringValue("");
-        return type == null ? "" : type.substring(0, Math.min(type.length(), MAX_TYPE_LENGTH));
-    }
-
-    /** Returns the rooms with the latest change first. It omits those that the user has left voluntarily or forgotten. */
+    /** Returns the rooms with the latest arrival first. It omits those that the user has left voluntarily or forgotten. */
     List<Entry> listEntries() {
         List<Entry> entries = new ArrayList<>(user.roomNumbers.size());
         Map<RoomId, Entry> remoteInvites = new LinkedHashMap<>();
@@ -76,7 +72,7 @@ final class RoomList {
                     new Entry(invite.roomId(), null, Membership.INVITE, INVITE_NUMBER, invite.strippedState()));
         }
         user.roomNumbers.forEach((int roomNumber) -> {
-            Entry entry = findEntry(services.registry().getRoom(roomNumber));
+            Entry entry = findEntry(requireNonNull(services.timeline().rooms().findRoom(roomNumber)));
             if (entry != null && (entry.membership == Membership.JOIN || !remoteInvites.containsKey(entry.roomId))) {
                 remoteInvites.remove(entry.roomId);
                 entries.add(entry);
@@ -105,7 +101,7 @@ final class RoomList {
                 ? services.registry().getRoomType(entry.room)
                 : entry.strippedState.stream()
                         .filter(body -> body.type().equals(EventTypes.CREATE))
-                        .map(RoomList::parseRoomType)
+                        .map(RoomTypes::parseType)
                         .findFirst()
                         .orElse("");
     }
@@ -140,16 +136,12 @@ final class RoomList {
                         .body());
     }
 
-    private @Nullable Entry findEntry(SyncRoom syncRoom) {
-        Room room = syncRoom.view().getRoom();
-        long changeNumber = services.registry()
-                .getChangeLog()
-                .getLatestVersion(room.getNumber())
-                .lastNumber();
+    private @Nullable Entry findEntry(Room room) {
+        long changeNumber = services.registry().getChangeLog().getAppendNumber(room.getNumber());
         if (room.isMemberHidden(user.userId)) {
             return null;
         }
-        if (syncRoom.subscribers().contains(user)) {
+        if (services.registry().isSubscribed(user, room.getNumber())) {
             return new Entry(room.getId(), room, Membership.JOIN, changeNumber, List.of());
         }
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, user.userId);
@@ -163,7 +155,12 @@ final class RoomList {
                     : new Entry(room.getId(), room, membership, INVITE_NUMBER, List.of());
         }
         boolean isListed = !member.getSender().equals(user.userId)
-                && syncRoom.view().getAccess(user.userId).findLatestJoin() != null
+                && services.timeline()
+                                .views()
+                                .getView(room)
+                                .getAccess(user.userId)
+                                .findLatestJoin()
+                        != null
                 && !userData.isForgotten(user.userId, room);
         return isListed ? new Entry(room.getId(), room, membership, REMOVED_NUMBER, List.of()) : null;
     }

@@ -57,7 +57,8 @@ final class RoomUpdate {
     private final List<StateRow> stateRows = new ArrayList<>();
 
     private List<byte[]> accountData = List.of();
-    private List<byte[]> ephemeralEvents = List.of();
+    private byte @Nullable [] receiptEvent;
+    private byte @Nullable [] typingEvent;
     private RoomSummaries.@Nullable Summary summary;
     private HistoryToken previousBatch = HistoryToken.UNBOUNDED;
     private RoomCursor cursor = RoomCursor.START;
@@ -238,10 +239,14 @@ final class RoomUpdate {
         if (options.roomAccountData().acceptsRoom(room.getId())) {
             accountData = options.roomAccountData().selectByType(userData.getAccountData(userId, room, streamPosition));
         }
-        byte[] receipt = reader.access().isJoined() && options.ephemeral().acceptsRoom(room.getId())
-                ? userData.getReceiptEvent(userId, room, streamPosition)
-                : null;
-        ephemeralEvents = options.ephemeral().selectByType(receipt == null ? List.of() : List.of(receipt));
+        if (reader.access().isJoined() && options.ephemeral().acceptsRoom(room.getId())) {
+            receiptEvent = options.acceptsEphemeral("m.receipt", RoomConfig.Extension.RECEIPTS)
+                    ? userData.getReceiptEvent(userId, room, streamPosition)
+                    : null;
+            typingEvent = options.acceptsEphemeral("m.typing", RoomConfig.Extension.TYPING)
+                    ? userData.getTypingEvent(room, streamPosition)
+                    : null;
+        }
     }
 
     /**
@@ -302,7 +307,8 @@ final class RoomUpdate {
                 && trailingEvents.isEmpty()
                 && state.getRenderedEvents().isEmpty()
                 && accountData.isEmpty()
-                && ephemeralEvents.isEmpty();
+                && receiptEvent == null
+                && typingEvent == null;
     }
 
     RoomDelta toDelta() {
@@ -317,9 +323,14 @@ final class RoomUpdate {
                 previousBatch,
                 cursor.position(),
                 accountData,
-                ephemeralEvents,
+                toList(receiptEvent),
+                toList(typingEvent),
                 unread,
                 summary);
+    }
+
+    private static List<byte[]> toList(byte @Nullable [] event) {
+        return event == null ? List.of() : List.of(event);
     }
 
     private void addEvent(int position, int heldEndPosition) {

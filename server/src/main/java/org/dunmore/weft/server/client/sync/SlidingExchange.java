@@ -73,7 +73,7 @@ final class SlidingExchange implements SyncExchange {
             }
         });
         for (int roomNumber : services.registry().listChangedRooms(user, since, false)) {
-            Room room = services.registry().getRoom(roomNumber).view().getRoom();
+            Room room = requireNonNull(services.timeline().rooms().findRoom(roomNumber));
             if (mayHoldRoom(room.getId()) && !progressByRoom.containsKey(roomNumber)) {
                 RoomProgress progress = services.registry().getProgress(since, viewer.userId(), room);
                 boolean wasJoined = progress.cursor() != null;
@@ -88,7 +88,12 @@ final class SlidingExchange implements SyncExchange {
         return new SyncScope(
                 since.replaceProgress(
                         state.hasAccountData() ? since.streamPosition() : 0, progressByRoom, since.invites()),
-                SyncOptions.fromConfig(new RoomConfig(0, Set.of(), request.hasAccountData(), false), false),
+                SyncOptions.fromConfig(
+                        new RoomConfig(
+                                0,
+                                Set.of(),
+                                request.hasAccountData() ? Set.of(RoomConfig.Extension.ACCOUNT_DATA) : Set.of()),
+                        false),
                 new IntArrayList(progressByRoom.keySet()),
                 optionsByRoom::get,
                 roomId -> inviteRoomIds.contains(roomId)

@@ -4,11 +4,14 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -73,13 +76,15 @@ record SlidingRequest(
         }
     }
 
-    private record ConfigParser(String userId, ExtensionScope accountData, ExtensionScope receipts) {
+    private record ConfigParser(String userId, Map<RoomConfig.Extension, ExtensionScope> scopes) {
         RoomConfig parseConfig(JsonFields config, String name, boolean isList) {
             return new RoomConfig(
                     Math.min(config.getCount("timeline_limit", 0), EventFilter.MAX_LIMIT),
                     Set.of(RequiredState.fromJson(config, userId)),
-                    accountData.includesName(name, isList),
-                    receipts.includesName(name, isList));
+                    scopes.entrySet().stream()
+                            .filter(entry -> entry.getValue().includesName(name, isList))
+                            .map(Map.Entry::getKey)
+                            .collect(Collectors.toUnmodifiableSet()));
         }
     }
 
@@ -87,8 +92,11 @@ record SlidingRequest(
         JsonFields extensions = body.getObjectOrEmpty("extensions");
         ConfigParser parser = new ConfigParser(
                 userId,
-                ExtensionScope.fromJson(extensions.getObjectOrEmpty("account_data")),
-                ExtensionScope.fromJson(extensions.getObjectOrEmpty("receipts")));
+                Stream.of(RoomConfig.Extension.values())
+                        .collect(Collectors.toMap(
+                                extension -> extension,
+                                extension -> ExtensionScope.fromJson(extensions.getObjectOrEmpty(
+                                        extension.name().toLowerCase(Locale.ROOT))))));
         Map<String, ListConfig> lists = new LinkedHashMap<>();
         visitEntries(
                 body,
@@ -114,7 +122,7 @@ record SlidingRequest(
                 lists,
                 subscriptions,
                 parseRoomIds(body.getStrings("unsubscribe_rooms")),
-                parser.accountData.isEnabled,
+                extensions.getObjectOrEmpty("account_data").getBoolean("enabled", false),
                 extensions.getObjectOrEmpty("e2ee").getBoolean("enabled", false),
                 toDevice.getBoolean("enabled", false) ? toDevice.getString("since", "") : null);
     }

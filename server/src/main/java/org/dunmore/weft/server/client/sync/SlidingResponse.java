@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.Sha256;
@@ -111,7 +112,8 @@ final class SlidingResponse {
         output.endObject().beginObject("extensions");
         device.writeSections(output);
         writeAccountData(sections.accountData);
-        writeReceipts();
+        writeEphemeral("receipts", RoomDelta::receiptEvents);
+        writeEphemeral("typing", RoomDelta::typingEvents);
         output.endObject().endObject();
         return syncOutput.toResponse();
     }
@@ -130,9 +132,9 @@ final class SlidingResponse {
         output.endObject().endObject();
     }
 
-    private void writeReceipts() {
-        output.beginObject("receipts").beginObject("rooms");
-        deltas.forEach(delta -> delta.ephemeralEvents()
+    private void writeEphemeral(String name, Function<RoomDelta, List<byte[]>> selector) {
+        output.beginObject(name).beginObject("rooms");
+        deltas.forEach(delta -> selector.apply(delta)
                 .forEach(event -> output.writeName(delta.getRoomId().toString()).writeRaw(event)));
         output.endObject().endObject();
     }

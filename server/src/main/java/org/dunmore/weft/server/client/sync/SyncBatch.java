@@ -312,13 +312,16 @@ final class SyncBatch {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
         RoomUpdate update = new RoomUpdate(services, reader, planned.options, getHeldEndPosition(0));
+        boolean isPaged = reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
+        // A resent window ends at the cursor, so that the events after it still arrive without a gap.
+        int endPosition = Math.min(
+                isPaged ? cursor.position() : Integer.MAX_VALUE, reader.access().getEndPosition());
         if (freeBytes <= 0) {
             deferRoom(planned);
-        } else if (!planned.options.resendsRoom()
-                && reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog()) {
+        } else if (isPaged && !planned.options.resendsRoom()) {
             update.readPage(cursor, maxBytes, deadlineNanos);
             addUpdate(planned, reader, update);
-        } else if (update.skipToWindow(cursor, reader.access().getEndPosition(), maxBytes, deadlineNanos)) {
+        } else if (update.skipToWindow(cursor, endPosition, maxBytes, deadlineNanos)) {
             addUpdate(planned, reader, update);
         } else {
             deferRoom(planned);
@@ -327,7 +330,10 @@ final class SyncBatch {
 
     private void addUpdate(PlannedRoom planned, RoomReader reader, RoomUpdate update) {
         Room room = reader.getRoom();
-        update.readUserData(planned.progress.cursor() == null ? 0 : planned.progress.streamPosition());
+        update.readUserData(
+                planned.progress.cursor() == null || planned.options.resendsRoom()
+                        ? 0
+                        : planned.progress.streamPosition());
         response.byteCount += update.getByteCount();
         timelineRoomIds.add(room.getId());
         if (!reader.access().isJoined()

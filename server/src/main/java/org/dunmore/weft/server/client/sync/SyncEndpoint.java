@@ -320,10 +320,10 @@ final class SyncEndpoint {
             IntList roomNumbers = registry.listChangedRooms(user, token, false);
             long backlog = roomNumbers.size() > MAX_LIVE_BACKLOG ? roomNumbers.size() : 0;
             for (int index = 0; index < roomNumbers.size() && backlog <= MAX_LIVE_BACKLOG; index++) {
-                SyncRoom room = registry.getRoom(roomNumbers.getInt(index));
-                if (room.subscribers().contains(user) || user.hasMembershipChange) {
-                    backlog += room.view().getRoom().getLength()
-                            - token.getPosition(roomNumbers.getInt(index), registry.getChangeLog());
+                int roomNumber = roomNumbers.getInt(index);
+                if (registry.isSubscribed(user, roomNumber) || user.hasMembershipChange) {
+                    backlog += registry.getRoom(roomNumber).view().getRoom().getLength()
+                            - token.getPosition(roomNumber, registry.getChangeLog());
                 }
             }
             return backlog;

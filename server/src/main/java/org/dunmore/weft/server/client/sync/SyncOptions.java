@@ -115,12 +115,13 @@ record SyncOptions(
     }
 
     static SyncOptions fromConfig(RoomConfig config, boolean resendsRoom) {
-        EventFilter accountData = config.hasAccountData() ? EventFilter.ALL : EventFilter.NONE;
+        EventFilter accountData =
+                config.extensions().contains(RoomConfig.Extension.ACCOUNT_DATA) ? EventFilter.ALL : EventFilter.NONE;
         return new SyncOptions(
                 EventFilter.ALL,
                 EventFilter.fromLimit(config.timelineLimit(), false),
                 EventFilter.fromLimit(0, !config.requiresAllMembers()),
-                config.hasReceipts() ? EventFilter.ALL : EventFilter.NONE,
+                EventFilter.ALL,
                 accountData,
                 accountData,
                 MAX_PARTIAL_VIEW_BACKLOG,
@@ -131,6 +132,12 @@ record SyncOptions(
                 ContentCoding.IDENTITY,
                 config,
                 resendsRoom);
+    }
+
+    boolean acceptsEphemeral(String type, RoomConfig.Extension extension) {
+        return config == null
+                ? ephemeral.acceptsType(type)
+                : config.extensions().contains(extension);
     }
 
     boolean isSliding() {

@@ -7,9 +7,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -51,7 +53,10 @@ final class SyncRegistry {
     private final Map<String, SyncUser> usersById = new HashMap<>();
     private final Int2ObjectMap<SyncRoom> roomsByNumber = new Int2ObjectOpenHashMap<>();
 
-    private final Int2ObjectMap<String> typesByRoomNumber = new Int2ObjectOpenHashMap<>();
+    private final RoomTypes roomTypes;
+
+    /** The joined users who have synced since the start. */
+    private final Int2ObjectMap<Set<SyncUser>> subscribersByRoomNumber = new Int2ObjectOpenHashMap<>();
 
     /** Changes whenever a user who had no remote invite may have one. */
     private int inviteVersion;
@@ -64,6 +69,7 @@ final class SyncRegistry {
         this.userData = userData;
         this.workQueue = workQueue;
         changeLog = context.feed().getChangeLog();
+        roomTypes = new RoomTypes(context);
         userRooms = new UserRooms(context.store());
         deletedMemberships = new DeletedMemberships(context.store());
         context.gateway()
@@ -132,9 +138,12 @@ final class SyncRegistry {
 
     /** Returns the {@code type} of the create event of {@code room}, or an empty string. */
     String getRoomType(Room room) {
-        return typesByRoomNumber.computeIfAbsent(
-                room.getNumber(),
-                (int _) -> RoomList.parseRoomType(room.getEvent(0).getBody()));
+        return roomTypes.getType(room);
+    }
+
+    /** Returns whether {@code user} was joined to the room at the last {@link #updateMemberships}. */
+    boolean isSubscribed(SyncUser user, int roomNumber) {
+        return subscribersByRoomNumber.getOrDefault(roomNumber, Set.of()).contains(user);
     }
 
     /** Updates the rooms, subscriptions and local invites of {@code user}, if a member event has changed. */
@@ -147,21 +156,22 @@ final class SyncRegistry {
         user.invitedRooms.clear();
         memberships.getRooms(user.userId).forEach(room -> user.roomNumbers.add(room.getNumber()));
         for (int roomNumber : user.roomNumbers) {
-            SyncRoom room = getRoom(roomNumber);
-            Membership membership = room.view().getRoom().getCurrentState().getMembership(user.userId);
-            if (!user.recordedRoomNumbers.contains(roomNumber)
-                    && wasPresent(user.userId, room.view().getRoom())) {
+            Room room = requireNonNull(context.rooms().findRoom(roomNumber));
+            Set<SyncUser> subscribers =
+                    subscribersByRoomNumber.computeIfAbsent(roomNumber, (int _) -> new HashSet<>(2));
+            Membership membership = room.getCurrentState().getMembership(user.userId);
+            if (!user.recordedRoomNumbers.contains(roomNumber) && wasPresent(user.userId, room)) {
                 user.recordedRoomNumbers.add(roomNumber);
-                userRooms.addRoom(user.userId, room.view().getRoom().getId());
+                userRooms.addRoom(user.userId, room.getId());
             }
             if (membership == Membership.JOIN) {
-                room.subscribers().add(user);
+                subscribers.add(user);
             } else {
-                room.subscribers().remove(user);
+                subscribers.remove(user);
                 user.unreadCounts.remove(roomNumber);
             }
             if (membership == Membership.INVITE || membership == Membership.KNOCK) {
-                user.invitedRooms.add(room.view().getRoom());
+                user.invitedRooms.add(room);
             }
         }
     }
@@ -284,10 +294,7 @@ final class SyncRegistry {
     }
 
     private void wakeSubscribers(Room room) {
-        SyncRoom syncRoom = roomsByNumber.get(room.getNumber());
-        if (syncRoom != null) {
-            syncRoom.subscribers().forEach(SyncUser::wakeWaiters);
-        }
+        subscribersByRoomNumber.getOrDefault(room.getNumber(), Set.of()).forEach(SyncUser::wakeWaiters);
     }
 
     /** Wakes the room's members, and later the users whose membership the new events changed. */
@@ -310,7 +317,7 @@ final class SyncRegistry {
 
     private void removeRoom(Room room) {
         roomsByNumber.remove(room.getNumber());
-        typesByRoomNumber.remove(room.getNumber());
+        subscribersByRoomNumber.remove(room.getNumber());
         deletedMemberships.addRoom(
                 room,
                 context.serverName(),

@@ -86,7 +86,7 @@ final class SyncResponse {
         delta.writeTimeline("events", syncOutput);
         output.endObject()
                 .writeEvents("account_data", delta.accountData())
-                .writeEvents("ephemeral", delta.ephemeralEvents());
+                .writeEvents("ephemeral", delta.listEphemeralEvents());
         if (delta.unread() != null) {
             delta.unread().write(delta.reader().getRoom(), options.listsThreadCounts(), output);
         }

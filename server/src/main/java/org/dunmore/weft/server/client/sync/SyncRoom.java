@@ -2,8 +2,6 @@ package org.dunmore.weft.server.client.sync;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.HashSet;
-import java.util.Set;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.unread.MessageBlock;
@@ -13,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What /sync keeps about a room between requests.
  *
- * @param subscribers the joined users who have synced since the start
  * @param minTargetsByBlock for each full {@link MessageBlock} that was read, the least position that it redacts
  */
-record SyncRoom(RoomView view, MessageIndex messages, Set<SyncUser> subscribers, Int2IntMap minTargetsByBlock) {
+record SyncRoom(RoomView view, MessageIndex messages, Int2IntMap minTargetsByBlock) {
     SyncRoom(RoomView view, MessageIndex messages) {
-        this(view, messages, new HashSet<>(2), new Int2IntOpenHashMap(0));
+        this(view, messages, new Int2IntOpenHashMap(0));
     }
 
     /**

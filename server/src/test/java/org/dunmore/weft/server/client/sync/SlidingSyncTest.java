@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
@@ -159,6 +160,26 @@ class SlidingSyncTest extends TwoServerRoom {
         assertThat(delta.get("limited").booleanValue()).isTrue();
         assertThat(delta.get("notification_count").intValue()).isEqualTo(3000);
         assertThat(client.getTexts(room)).containsExactly("", "m2998", "m2999");
+    }
+
+    @Test
+    void expiredConnectionLosesNoEventOfAShortBacklog() {
+        EventId heldId = creator.sendText(room, "held");
+        client.catchUp();
+        creator.redactEvent(room, heldId);
+        List<String> texts = creator.sendTexts(room, "m", 30);
+        west.restartServer(west.copyStore());
+        client.catchUp();
+        assertThat(client.expiryCount).isEqualTo(1);
+        assertThat(client.getTexts(room))
+                .isEqualTo(Stream.concat(Stream.of(""), texts.stream()).toList());
+    }
+
+    @Test
+    void receiptDoesNotMoveARoomIntoTheRange() {
+        RoomId latest = alice.createRoom();
+        west.api.handleReceipt(west.getRoom(room));
+        assertThat(client.syncOnce().get("rooms").propertyNames()).containsExactly(latest.toString());
     }
 
     @Test
