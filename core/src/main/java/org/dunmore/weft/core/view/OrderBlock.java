@@ -17,6 +17,11 @@ final class OrderBlock {
     private long[] timestamps = LongArrays.EMPTY_ARRAY;
     int size;
 
+    /** No entry from {@code recentEndIndex} on has this position or a greater one. Neither is stored. */
+    private int recentPosition = Integer.MAX_VALUE;
+
+    private int recentEndIndex;
+
     static OrderBlock decode(byte[] bytes) {
         OrderBlock block = new OrderBlock();
         block.size = bytes.length / ENTRY_BYTES;
@@ -40,7 +45,12 @@ final class OrderBlock {
 
     /** Returns the index after the last entry for any of {@code candidatePositions}, or 0 if there is none. */
     int findIndexAfter(int... candidatePositions) {
-        for (int index = size - 1; index >= 0; index--) {
+        // The parents of an event in a gap were inserted just before it, in the middle of the other side's entries.
+        int endIndex = recentEndIndex;
+        for (int candidate : candidatePositions) {
+            endIndex = candidate < recentPosition ? size : endIndex;
+        }
+        for (int index = endIndex - 1; index >= 0; index--) {
             for (int candidate : candidatePositions) {
                 if (positions[index] == candidate) {
                     return index + 1;
@@ -59,12 +69,15 @@ final class OrderBlock {
         return index;
     }
 
+    /** The position of {@code key} must exceed that of every entry. */
     void insertKey(int index, OrderKey key) {
         copyEntries(index, this, index + 1);
         positions[index] = key.position();
         idPrefixes[index] = key.idPrefix();
         timestamps[index] = key.timestamp();
         size++;
+        recentPosition = Math.min(recentPosition, key.position());
+        recentEndIndex = Math.max(recentEndIndex, index) + 1;
     }
 
     /** Moves the entries from {@code startIndex} to a new block. */
@@ -73,6 +86,9 @@ final class OrderBlock {
         copyEntries(startIndex, successor, 0);
         successor.size = size - startIndex;
         size = startIndex;
+        successor.recentPosition = recentPosition;
+        successor.recentEndIndex = Math.max(0, recentEndIndex - startIndex);
+        recentEndIndex = Math.min(recentEndIndex, startIndex);
         return successor;
     }
 

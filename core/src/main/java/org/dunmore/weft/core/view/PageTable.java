@@ -6,6 +6,7 @@ import java.util.function.Function;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.jspecify.annotations.Nullable;
 
 /** Numbered mutable pages of every room in one table, behind a cache. Changes reach the store at {@link #flushPages}. */
 final class PageTable<P> {
@@ -18,6 +19,10 @@ final class PageTable<P> {
     /** The changed pages of the one room that is being updated. */
     private final Int2ObjectMap<P> dirtyPages = new Int2ObjectLinkedOpenHashMap<>();
 
+    /** The page that was changed last, which the next access nearly always names. */
+    private @Nullable P lastDirtyPage;
+
+    private int lastDirtyNumber;
     private int readCount;
 
     /** {@code decoder} receives an empty array for a page that was never stored. */
@@ -35,7 +40,7 @@ final class PageTable<P> {
     }
 
     P getPage(int roomNumber, int pageNumber) {
-        P page = dirtyPages.get(pageNumber);
+        P page = lastDirtyPage != null && pageNumber == lastDirtyNumber ? lastDirtyPage : dirtyPages.get(pageNumber);
         if (page == null) {
             page = cache.get(roomNumber, pageNumber);
         }
@@ -49,7 +54,11 @@ final class PageTable<P> {
     }
 
     void markDirty(int pageNumber, P page) {
-        dirtyPages.put(pageNumber, page);
+        if (lastDirtyPage == null || pageNumber != lastDirtyNumber) {
+            dirtyPages.put(pageNumber, page);
+            lastDirtyPage = page;
+            lastDirtyNumber = pageNumber;
+        }
     }
 
     /** Returns the number of pages that were read from the store or changed since the last flush. */
@@ -63,6 +72,7 @@ final class PageTable<P> {
             cache.put(roomNumber, pageNumber, page);
         });
         dirtyPages.clear();
+        lastDirtyPage = null;
         readCount = 0;
     }
 }
