@@ -58,7 +58,7 @@ final class ReportBudget {
         }
         return peer.isOverWan()
                 ? wanAccounts.computeIfAbsent(
-                        peer, _ -> isStatus ? new Account(150, 150, 500_000) : new Account(150, 150, 64_000))
+                        peer, _ -> isStatus ? new Account(150, 150, 500_000) : new Account(75, 75, 64_000))
                 : lanAccounts.computeIfAbsent(peer, _ -> new Account(200, 200, isStatus ? 1_000_000 : 4_000_000));
     }
 

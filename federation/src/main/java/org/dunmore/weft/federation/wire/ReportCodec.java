@@ -30,6 +30,7 @@ final class ReportCodec {
     }
 
     /** A message about a kind of a later release is unknown. */
+    @SuppressWarnings("EnumOrdinal")
     static Message decode(int type, ByteReader in) {
         if (type == SELECTION) {
             return new Message.Reports(new ReportMessage.Selection(in.readBoolean()));
