@@ -17,12 +17,9 @@ import org.jspecify.annotations.Nullable;
  * member at a time repairs it.
  */
 final class BridgeFinder {
-    private static final long PROBE_DELAY_MILLIS = 1000;
-    private static final long BRIDGE_MILLIS = 4000;
 
-    // After a heal the tree joins up by itself, in a few round trips. Bridges must not race it over the healed link.
-    private static final long SAME_SITE_DELAY_MILLIS = 1500;
-    private static final long OTHER_SITE_DELAY_MILLIS = 4000;
+    /** After a heal the tree joins up by itself, in a few round trips. Bridges must not race it over the healed link. */
+    private static final int TREE_REPAIR_PERIODS = 3;
 
     private final Scheduler scheduler;
     private final ConnectionPlanner planner;
@@ -68,7 +65,7 @@ final class BridgeFinder {
         candidates.removeIf(replica::isSuspended);
         if (bridge == null || !candidates.contains(bridge) || (now >= bridgeEndMillis && !isFetchingGap(bridge))) {
             bridge = selectBridge(candidates);
-            bridgeEndMillis = now + BRIDGE_MILLIS * (bridge != null && bridge.isShared() ? 4 : 1);
+            bridgeEndMillis = now + (bridge == null ? 0 : 3 * getTreeRepairMillis(bridge));
         }
         if (bridge != null) {
             // On a full link the tree's own handshakes are paced, and a bridge would only delay them.
@@ -114,7 +111,7 @@ final class BridgeFinder {
             boolean reached = wasReachedSince(member, sinceMillis);
             long dueMillis = reached && !member.isSoleContact()
                     ? Math.max(sinceMillis, member.getReachableSinceMillis()) + getDelayMillis(member)
-                    : sinceMillis + PROBE_DELAY_MILLIS;
+                    : sinceMillis + member.getHandshakePeriodMillis();
             if (now < dueMillis && !member.equals(bridge)) {
                 nextMillis = Math.min(nextMillis, dueMillis);
             } else if (reached) {
@@ -179,8 +176,12 @@ final class BridgeFinder {
         return !member.isMetered() && !member.getAddresses().isEmpty();
     }
 
+    /** Returns the time within which a tree reaches {@code member} once that is reachable. */
+    private static long getTreeRepairMillis(Peer member) {
+        return TREE_REPAIR_PERIODS * member.getHandshakePeriodMillis();
+    }
+
     private long getDelayMillis(Peer member) {
-        return (member.isShared() ? OTHER_SITE_DELAY_MILLIS + 8L * member.getRoundTripMillis() : SAME_SITE_DELAY_MILLIS)
-                + presence.getTurnMillis(member, jitter);
+        return getTreeRepairMillis(member) + presence.getTurnMillis(member, jitter);
     }
 }

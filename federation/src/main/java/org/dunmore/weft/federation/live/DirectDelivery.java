@@ -62,7 +62,7 @@ final class DirectDelivery {
             if (isSilent(peer)
                     && link.getState().isTreeEdge()
                     && hasWideLink(peer)
-                    && (failure == null || !isSilent(failure.peer))) {
+                    && (failure == null || !isCurrent(failure))) {
                 failure = new EdgeFailure(
                         peer, requireNonNull(peer.getConnection()).getUnansweredSinceMillis());
             }
@@ -92,6 +92,13 @@ final class DirectDelivery {
                         .orElse(0);
         replica.getDirectSenders().setTargets(targets, current.unansweredSinceMillis - inFlightMillis);
         return current.unansweredSinceMillis + MAX_DURATION_MILLIS;
+    }
+
+    /** A lost packet causes a short failure. The backlog of a later one must not start at that time. */
+    private boolean isCurrent(EdgeFailure recorded) {
+        return isSilent(recorded.peer)
+                && requireNonNull(recorded.peer.getConnection()).getUnansweredSinceMillis()
+                        <= recorded.unansweredSinceMillis;
     }
 
     /** Once another site has noticed a cut, this server does not wait for a delayed acknowledgement. */

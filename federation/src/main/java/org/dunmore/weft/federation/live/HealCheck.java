@@ -36,7 +36,7 @@ final class HealCheck {
     private final RoomReplica replica;
     private final DialRequests dials;
     private final RoomTopology topology;
-    private final Demotions demotions;
+    private final RelayPenalties penalties;
     private final ParentSelector selector;
     private final boolean metered;
     private final Set<String> returnedNames = new HashSet<>();
@@ -59,13 +59,13 @@ final class HealCheck {
             RoomReplica replica,
             DialRequests dials,
             RoomTopology topology,
-            Demotions demotions,
+            RelayPenalties penalties,
             ParentSelector selector,
             boolean metered) {
         this.replica = replica;
         this.dials = dials;
         this.topology = topology;
-        this.demotions = demotions;
+        this.penalties = penalties;
         this.selector = selector;
         this.metered = metered;
     }
@@ -94,7 +94,7 @@ final class HealCheck {
             return Scheduler.NEVER;
         }
         List<Peer> higherMembers = topology.getRanking().listMembersAboveSelf().stream()
-                .filter(member -> !absences.containsKey(member) && !demotions.isDemoted(member, now))
+                .filter(member -> !absences.containsKey(member) && !penalties.isDemoted(member, now))
                 .toList();
         if (higherMembers.stream().filter(member -> !hasReturned(member)).count() >= CHECKERS_PER_SIDE) {
             target = null;
@@ -165,7 +165,7 @@ final class HealCheck {
         return hasReturned(member)
                 && !absences.containsKey(member)
                 && !rejectedTargets.contains(member)
-                && !demotions.isDemoted(member, now)
+                && !penalties.isDemoted(member, now)
                 && getLinkMode(member) != LinkMode.EAGER;
     }
 

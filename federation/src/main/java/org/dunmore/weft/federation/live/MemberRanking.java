@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.SiteMap;
+import org.dunmore.weft.federation.wire.Descriptor;
 
 /**
  * A room's servers in an order that every member derives alike. A server takes its parent from those ranked above it,
@@ -23,30 +25,34 @@ public final class MemberRanking {
     /** With all members near and reachable, each server has this many children. */
     private static final int FAN_OUT = 4;
 
-    private static final int MAX_CAMP_SIZE = 3;
-    private static final int MIN_LARGE_SITE_SIZE = 8;
-
     private final List<Peer> rankedMembers;
     private final Map<Peer, Integer> indexes = new HashMap<>();
     private final Set<Peer> campMembers;
     private final int ownIndex;
 
+    private final boolean hasUnlabeledHub;
+
     /** {@code knownServers} are all servers of the directory, whose labels give the sizes of the sites. */
     public MemberRanking(RoomId roomId, Peer self, List<Peer> members, Collection<Peer> knownServers) {
         Map<String, Integer> siteSizes = new HashMap<>();
-        knownServers.forEach(server -> siteSizes.merge(server.getSiteLabel(), 1, Integer::sum));
+        knownServers.forEach(server -> siteSizes.merge(server.getPublishedSite(), 1, Integer::sum));
         siteSizes.remove("");
+        hasUnlabeledHub = siteSizes.getOrDefault(Descriptor.UNLABELED_HUB, 0) >= SiteMap.MIN_LARGE_SITE_SIZE;
+        if (!hasUnlabeledHub) {
+            siteSizes.remove(Descriptor.UNLABELED_HUB);
+        }
         Comparator<Peer> order = Comparator.comparingInt(MemberRanking::getTier)
-                .thenComparingInt(peer -> getSizeClass(siteSizes.getOrDefault(peer.getSiteLabel(), 0)))
+                .thenComparingInt(peer -> getSizeClass(siteSizes.getOrDefault(peer.getPublishedSite(), 0)))
                 .thenComparingLong(peer -> computeRankKey(roomId, peer.getNameHash()))
                 .thenComparing(Peer::getName);
         rankedMembers = members.stream().sorted(order).toList();
         rankedMembers.forEach(member -> indexes.put(member, indexes.size()));
-        boolean hasLargerSite = siteSizes.values().stream().anyMatch(size -> size > MAX_CAMP_SIZE);
+        boolean hasLargerSite = siteSizes.values().stream().anyMatch(size -> size > SiteMap.MAX_CAMP_SIZE);
         campMembers = Stream.concat(Stream.of(self), members.stream())
                 .filter(member -> member.isMetered()
                         || (hasLargerSite
-                                && siteSizes.getOrDefault(member.getSiteLabel(), Integer.MAX_VALUE) <= MAX_CAMP_SIZE))
+                                && siteSizes.getOrDefault(member.getPublishedSite(), Integer.MAX_VALUE)
+                                        <= SiteMap.MAX_CAMP_SIZE))
                 .collect(Collectors.toUnmodifiableSet());
         ownIndex = -1 - Collections.binarySearch(rankedMembers, self, order);
     }
@@ -70,9 +76,12 @@ public final class MemberRanking {
         return getIndex(peer) < ownIndex;
     }
 
-    /** Returns whether {@code member} is metered, or at a labeled site so small that it probably has one thin uplink. */
-    boolean isAtCamp(Peer member) {
-        return campMembers.contains(member);
+    /** Returns whether {@code member} is metered, or at a site so small that it probably has one thin uplink. */
+    boolean isAtCamp(Peer member, SiteMap sites) {
+        return campMembers.contains(member)
+                || (hasUnlabeledHub
+                        && member.getPublishedSite().isEmpty()
+                        && sites.getSiteSize(member) <= SiteMap.MAX_CAMP_SIZE);
     }
 
     List<Peer> listMembersAboveSelf() {
@@ -101,7 +110,7 @@ public final class MemberRanking {
      * ranks last can choose among the links to all others.
      */
     private static int getSizeClass(int siteSize) {
-        return Integer.numberOfLeadingZeros(siteSize / MIN_LARGE_SITE_SIZE);
+        return Integer.numberOfLeadingZeros(siteSize / SiteMap.MIN_LARGE_SITE_SIZE);
     }
 
     /** Servers that should not relay, and then those that cannot be dialed, rank last. */

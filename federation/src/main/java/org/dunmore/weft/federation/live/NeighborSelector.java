@@ -19,7 +19,7 @@ final class NeighborSelector {
     private final PeerManager peers;
     private final DialRequests dials;
     private final RoomTopology topology;
-    private final Demotions demotions;
+    private final RelayPenalties penalties;
     private List<Peer> usableCandidates = List.of();
     private List<Peer> neighbors = List.of();
     private boolean distancesPending;
@@ -29,11 +29,15 @@ final class NeighborSelector {
     private int lengthWithParent = Integer.MAX_VALUE;
 
     NeighborSelector(
-            RoomReplica replica, PeerManager peers, DialRequests dials, RoomTopology topology, Demotions demotions) {
+            RoomReplica replica,
+            PeerManager peers,
+            DialRequests dials,
+            RoomTopology topology,
+            RelayPenalties penalties) {
         this.replica = replica;
         this.peers = peers;
         this.topology = topology;
-        this.demotions = demotions;
+        this.penalties = penalties;
         this.dials = dials;
     }
 
@@ -81,12 +85,12 @@ final class NeighborSelector {
                 probeCount++;
             } else if (!replica.isSuspended(candidate) && !(skipsOverdue && ParentSearch.isLate(candidate))) {
                 usable.add(candidate);
-                nearCount += candidate.isShared() || demotions.isDemoted(candidate, now) ? 0 : 1;
+                nearCount += candidate.isShared() || penalties.isDemoted(candidate, now) ? 0 : 1;
             }
         }
         distancesPending = probeCount > 0;
 
-        boolean orphaned = usable.stream().allMatch(peer -> demotions.isDemoted(peer, now));
+        boolean orphaned = usable.stream().allMatch(peer -> penalties.isDemoted(peer, now));
         DialPriority parentPriority = getParentPriority();
         if (orphaned && !failed.isEmpty()) {
             dials.prioritizePeer(failed.getFirst());
@@ -102,11 +106,11 @@ final class NeighborSelector {
         }
 
         boolean healing = peers.isHealing();
-        usable.sort(Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
+        usable.sort(Comparator.comparing((Peer peer) -> penalties.isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
                 .thenComparingInt(topology::getRankInSite)
-                .thenComparing(demotions::wasDemoted)
-                .thenComparing(peer -> peer.isShared() && topology.getRanking().isAtCamp(peer))
+                .thenComparing(penalties::wasDemoted)
+                .thenComparing(peer -> peer.isShared() && topology.isAtCamp(peer))
                 .thenComparingInt(this::getPathCost)
                 // In a heal, working links are not exchanged for equal ones, whose handshakes would delay the gaps.
                 .thenComparing(peer -> healing && !peer.isConnected()));

@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class ParentSearch {
     static final long POLL_MILLIS = 250;
 
-    /** How long a server without a parent waits for one candidate before it also tries the next. */
-    private static final long CANDIDATE_TIMEOUT_MILLIS = 700;
-
     private static final long NEW_CONNECTION_MILLIS = 15_000;
     private static final int QUEUED_TIMEOUT_FACTOR = 3;
     private static final int MAX_FAILOVER_DIALS = 6;
@@ -31,7 +28,7 @@ final class ParentSearch {
     private final DialRequests dials;
     private final RoomTopology topology;
     private final NeighborSelector selector;
-    private final Demotions demotions;
+    private final RelayPenalties penalties;
 
     /** The candidates being connected to while there is no parent, and when the last was added. */
     private final List<Peer> connecting = new ArrayList<>();
@@ -44,12 +41,12 @@ final class ParentSearch {
             DialRequests dials,
             RoomTopology topology,
             NeighborSelector selector,
-            Demotions demotions) {
+            RelayPenalties penalties) {
         this.replica = replica;
         this.dials = dials;
         this.topology = topology;
         this.selector = selector;
-        this.demotions = demotions;
+        this.penalties = penalties;
     }
 
     /** Returns whether bytes from {@code peer} arrived after {@code millis}, or so shortly before that no cut lies between. */
@@ -82,7 +79,7 @@ final class ParentSearch {
         startMillis = Scheduler.NEVER;
     }
 
-    /** Returns a connected candidate, or else dials the next one. Those in this site get the first 700 ms. */
+    /** Returns a connected candidate, or else dials the next one. Those in this site get the first period. */
     @Nullable
     Peer findParent(long now) {
         startMillis = Math.min(startMillis, now);
@@ -102,8 +99,10 @@ final class ParentSearch {
         }
         for (Peer neighbor : selector.getNeighbors()) {
             // A handshake with a near peer costs little, and after a cut any of them may be gone.
+            boolean isAwaitedTop = topology.getRankInSite(neighbor) == 0
+                    && connecting.stream().allMatch(peer -> awaitsTopOfSite(peer, now));
             if (!connecting.contains(neighbor)
-                    && (!neighbor.isShared() || (farAllowed && (connecting.isEmpty() || overdue)))) {
+                    && (!neighbor.isShared() || (farAllowed && (connecting.isEmpty() || overdue || isAwaitedTop)))) {
                 connecting.add(neighbor);
                 connectingSinceMillis = now;
                 overdue = false;
@@ -132,7 +131,7 @@ final class ParentSearch {
                 .filter(peer -> !peer.equals(silentParent)
                         && !peer.isUnreachable()
                         && !isLate(peer)
-                        && !demotions.isDemoted(peer, now))
+                        && !penalties.isDemoted(peer, now))
                 .toList();
         // Most cuts separate whole sites.
         List<Peer> likelyOptions = options.stream()
@@ -171,7 +170,7 @@ final class ParentSearch {
         boolean yields = candidate.isOverWan()
                 && selector.getParentPriority() != DialPriority.GAP
                 && candidate.hasQueuedSince(candidate.getReachableSinceMillis());
-        return (yields ? QUEUED_TIMEOUT_FACTOR : 1) * (CANDIDATE_TIMEOUT_MILLIS + 4L * candidate.getRoundTripMillis());
+        return (yields ? QUEUED_TIMEOUT_FACTOR : 1) * candidate.getHandshakePeriodMillis();
     }
 
     /** Only the top member of a site knows which of the site's links are in use, so it gets time to answer too. */

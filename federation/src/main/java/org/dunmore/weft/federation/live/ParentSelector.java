@@ -24,15 +24,12 @@ final class ParentSelector {
     /** A working parent is exchanged for an equally near one only after this long without a change or a large gap. */
     static final long SETTLE_MILLIS = 8000;
 
-    /** The time between two packs of a gap on the slowest links. */
-    private static final long MAX_PACK_INTERVAL_MILLIS = 60_000;
-
     private final String serverName;
     private final PeerManager peers;
     private final DialRequests dials;
     private final RoomReplica replica;
     private final RoomTopology topology;
-    private final Demotions demotions;
+    private final RelayPenalties penalties;
     private final NeighborSelector selector;
     private final ParentSearch search;
     private final SaturationDetector saturation;
@@ -56,15 +53,15 @@ final class ParentSelector {
             DialRequests dials,
             RoomReplica replica,
             RoomTopology topology,
-            Demotions demotions) {
+            RelayPenalties penalties) {
         this.serverName = serverName;
         this.peers = peers;
         this.dials = dials;
         this.replica = replica;
         this.topology = topology;
-        this.demotions = demotions;
-        selector = new NeighborSelector(replica, peers, dials, topology, demotions);
-        search = new ParentSearch(replica, dials, topology, selector, demotions);
+        this.penalties = penalties;
+        selector = new NeighborSelector(replica, peers, dials, topology, penalties);
+        search = new ParentSearch(replica, dials, topology, selector, penalties);
         saturation = new SaturationDetector(replica);
     }
 
@@ -80,7 +77,7 @@ final class ParentSelector {
         }
         replaceParentIfLate(now);
         boolean silent = isParentSilent(now);
-        selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent(now)), now);
+        selector.selectNeighbors(parent, silent || (parent == null && mayReplaceSilentParent()), now);
         Peer successor = parent == null
                 ? search.findParent(now)
                 : silent ? search.findSuccessor(parent, now) : findBetterParent(parent, now);
@@ -94,7 +91,7 @@ final class ParentSelector {
         selector.requestLazyLinks(parent);
         if (parent == null
                 ? !topology.getCandidates().isEmpty()
-                : isParentSilent(now) || (isUnconfirmed(parent) && mayReplaceSilentParent(now))) {
+                : isParentSilent(now) || (isUnconfirmed(parent) && mayReplaceSilentParent())) {
             return search.getNextPollMillis(now);
         }
         search.endSearch();
@@ -140,8 +137,8 @@ final class ParentSelector {
             return;
         }
         challenger = null;
-        if (!demotions.isDemoted(winner, now) && isUsable(winner) && !demotions.isDemoted(parent, now)) {
-            demotions.demoteInAllRooms(parent, now);
+        if (!penalties.isDemoted(winner, now) && isUsable(winner) && !penalties.isDemoted(parent, now)) {
+            penalties.demoteInAllRooms(parent, now);
             setParent(winner, now);
         }
     }
@@ -160,7 +157,7 @@ final class ParentSelector {
                                 && now - parentSinceMillis
                                         > requireNonNull(parent.getConnection()).getExpectedRoundTripMillis()
                                                 + ParentSearch.POLL_MILLIS / 4))
-                && mayReplaceSilentParent(now);
+                && mayReplaceSilentParent();
     }
 
     private boolean isUnconfirmed(Peer current) {
@@ -172,7 +169,7 @@ final class ParentSelector {
      * A parent that delivers a gap may only be busy, or behind a full link, and catch-up goes around it. The report of a
      * gap counts only if packs have arrived, because a lost parent cannot end its report.
      */
-    private boolean mayReplaceSilentParent(long now) {
+    private boolean mayReplaceSilentParent() {
         Peer edgePeer = parent != null
                 ? parent
                 : selector.getNeighbors().stream().findFirst().orElse(null);
@@ -180,7 +177,7 @@ final class ParentSelector {
             // A heal fills that uplink, and any other parent is behind the same queue.
             return false;
         }
-        return !replica.isGapReported() || now - replica.getLastBulkMillis() > MAX_PACK_INTERVAL_MILLIS;
+        return !replica.isGapReported() || !peers.isReceivingGap() || (parent != null && parent.isAtSilentSite());
     }
 
     private @Nullable Peer findBetterParent(Peer current, long now) {
@@ -188,22 +185,21 @@ final class ParentSelector {
         Peer alternative = neighbors.stream()
                 .filter(peer -> peer.isConnected()
                         && !peer.getSite().equals(current.getSite())
-                        && !demotions.isDemoted(peer, now)
-                        && (topology.getRanking().isAtCamp(current)
-                                || !topology.getRanking().isAtCamp(peer))
+                        && !penalties.isDemoted(peer, now)
+                        && (topology.isAtCamp(current) || !topology.isAtCamp(peer))
                         && topology.getRankInSite(peer) == 0)
                 .findFirst()
                 .orElse(null);
         if (saturation.shouldLeaveLink(current, parentSinceMillis, alternative, now)) {
-            demotions.demoteInRoom(current, now);
+            penalties.demoteInRoom(current, now);
             return alternative;
         }
-        boolean demoted = demotions.isDemoted(current, now);
+        boolean demoted = penalties.isDemoted(current, now);
         Peer preferred = neighbors.stream()
-                .filter(peer -> demoted && peer.isConnected() && !demotions.isDemoted(peer, now))
+                .filter(peer -> demoted && peer.isConnected() && !penalties.isDemoted(peer, now))
                 .findFirst()
                 .orElse(neighbors.isEmpty() ? current : neighbors.getFirst());
-        if (demoted && !demotions.isDemoted(preferred, now)) {
+        if (demoted && !penalties.isDemoted(preferred, now)) {
             dials.requestConnection(preferred, DialPriority.REQUIRED);
         }
         Connection connection = preferred.getConnection();
@@ -220,18 +216,18 @@ final class ParentSelector {
     }
 
     private boolean isWorthExchanging(Peer current, Peer preferred, long now) {
-        if (demotions.isDemoted(preferred, now)
+        if (penalties.isDemoted(preferred, now)
                 || (preferred.equals(lastSilentParent) && now < returnBackoff.getEndMillis())) {
             return false;
         }
-        if (demotions.isDemoted(current, now)) {
+        if (penalties.isDemoted(current, now)) {
             return now - replica.getLastBulkMillis() > current.getPeriodMillis();
         }
-        Failure failure = demotions.wasDemoted(preferred)
+        Failure failure = penalties.wasDemoted(preferred)
                 ? Failure.DEMOTED
                 : preferred.equals(lastSilentParent) ? Failure.SILENT : Failure.NONE;
-        MemberRanking ranking = topology.getRanking();
-        boolean hasBetterPath = (current.isShared() && ranking.isAtCamp(current) && !ranking.isAtCamp(preferred))
+
+        boolean hasBetterPath = (current.isShared() && topology.isAtCamp(current) && !topology.isAtCamp(preferred))
                 || selector.getPathCost(preferred) < selector.getPathCost(current)
                 || topology.getRankInSite(preferred) < topology.getRankInSite(current);
         return switch (ParentExchange.decideExchange(

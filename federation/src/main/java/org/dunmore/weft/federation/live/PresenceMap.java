@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Which members a room's tree reaches. Each eager link reports the members on its far side; reports are only hints. */
 final class PresenceMap {
     private static final long SEND_INTERVAL_MILLIS = 100;
-    private static final long TURN_MILLIS = 700;
 
     /** Since when a member has been out of the tree, by both clocks. */
     record Absence(long sinceMillis, long sinceWallMillis) {}
@@ -52,7 +51,7 @@ final class PresenceMap {
     long getTurnMillis(Peer member, double fraction) {
         int presentCount = members.size() + 1 - absences.size();
         double turnCount = StrictMath.log1p(fraction * presentCount) / StrictMath.log(2);
-        return (long) (turnCount * (TURN_MILLIS + 4L * member.getRoundTripMillis()));
+        return (long) (turnCount * member.getHandshakePeriodMillis());
     }
 
     /** Passes on changed reports, and returns when to call again. */

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.federation.peer.Directory;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
-import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** A room's members by rank and by site, and this server's position among them. It is recomputed after a change. */
 final class RoomTopology {
@@ -16,34 +16,33 @@ final class RoomTopology {
     /** The number of top members of each site that link to other sites. */
     static final int GATEWAY_COUNT = 3;
 
-    /** Names of sites without labels change, and demotions expire, without a notification. */
-    private static final long MAX_AGE_MILLIS = 4000;
-
     private final RoomReplica replica;
     private final Directory directory;
+    private final SiteMap sites;
     private final Peer self;
-    private final Demotions demotions;
+    private final RelayPenalties penalties;
     private final Map<Peer, Integer> ranksInSite = new HashMap<>();
     private List<Peer> members = List.of();
     private int directoryVersion = -1;
-    private long updatedMillis = Scheduler.DISTANT_PAST;
+    private boolean stale;
     private MemberRanking ranking;
     private List<Peer> candidates = List.of();
     private int idealParentIndex = -1;
     private List<List<Peer>> remoteSites = List.of();
     private int siteRank;
 
-    RoomTopology(RoomReplica replica, Directory directory, Peer self, Demotions demotions) {
+    RoomTopology(RoomReplica replica, Directory directory, SiteMap sites, Peer self, RelayPenalties penalties) {
+        this.sites = sites;
         this.replica = replica;
         this.directory = directory;
         this.self = self;
-        this.demotions = demotions;
+        this.penalties = penalties;
         ranking = new MemberRanking(replica.getRoom().getId(), self, members, List.of());
     }
 
     /** Records that a member's reachability, distance or demotion has changed. */
     void markStale() {
-        updatedMillis = Scheduler.DISTANT_PAST;
+        stale = true;
     }
 
     void updateTopology(PresenceMap presence, long now) {
@@ -52,10 +51,10 @@ final class RoomTopology {
             directoryVersion = directory.getVersion();
             ranking = new MemberRanking(replica.getRoom().getId(), self, members, directory.getPeers());
             idealParentIndex = -1;
-        } else if (now - updatedMillis < MAX_AGE_MILLIS) {
+        } else if (!stale && !dependsOnTime(presence, now)) {
             return;
         }
-        updatedMillis = now;
+        stale = dependsOnTime(presence, now);
         int index = ranking.findIdealParentIndex(peer -> isAtOwnSite(peer) && !presence.isCutOff(peer, now));
         if (index != idealParentIndex) {
             idealParentIndex = index;
@@ -65,7 +64,7 @@ final class RoomTopology {
                 .filter(peer -> !peer.isShared()
                         && !peer.isUnreachable()
                         && !peer.isOverdue()
-                        && !demotions.isDemoted(peer, now))
+                        && !penalties.isDemoted(peer, now))
                 .count();
         remoteSites = mayLinkToOtherSites() ? RemoteSites.groupMembers(ranking.getRankedMembers()) : List.of();
         ranksInSite.clear();
@@ -74,6 +73,11 @@ final class RoomTopology {
                 ranksInSite.put(site.get(rank), rank);
             }
         }
+    }
+
+    /** A demotion expires, and an absence becomes a cut, without a notification. */
+    private boolean dependsOnTime(PresenceMap presence, long now) {
+        return !presence.getAbsences().isEmpty() || members.stream().anyMatch(peer -> penalties.isDemoted(peer, now));
     }
 
     MemberRanking getRanking() {
@@ -102,7 +106,11 @@ final class RoomTopology {
 
     /** Returns whether the path to {@code peer} crosses the uplink of a camp. */
     boolean crossesCampUplink(Peer peer) {
-        return peer.isShared() && (ranking.isAtCamp(self) || ranking.isAtCamp(peer));
+        return peer.isShared() && (isAtCamp(self) || isAtCamp(peer));
+    }
+
+    boolean isAtCamp(Peer member) {
+        return ranking.isAtCamp(member, sites);
     }
 
     boolean isLargeRoom() {

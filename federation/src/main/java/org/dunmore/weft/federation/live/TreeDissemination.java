@@ -36,7 +36,7 @@ public final class TreeDissemination implements Dissemination {
     private final PresenceMap presence;
     private final IndirectPresence indirectPresence;
     private final BridgeFinder bridgeFinder;
-    private final Demotions demotions;
+    private final RelayPenalties penalties;
     private final RoomTopology topology;
     private final HealCheck healCheck;
     private final SiteContacts contacts;
@@ -60,13 +60,13 @@ public final class TreeDissemination implements Dissemination {
         scheduler = context.scheduler();
         metered = context.settings().metered();
         Peer self = peers.getDirectory().getPeer(context.getServerName());
-        demotions = new Demotions(replica, peers);
-        topology = new RoomTopology(replica, peers.getDirectory(), self, demotions);
-        selector = new ParentSelector(self.getName(), peers, dials, replica, topology, demotions);
+        penalties = new RelayPenalties(replica, peers);
+        topology = new RoomTopology(replica, peers.getDirectory(), peers.getSites(), self, penalties);
+        selector = new ParentSelector(self.getName(), peers, dials, replica, topology, penalties);
         presence = new PresenceMap(context.scheduler(), replica, self);
         indirectPresence = new IndirectPresence(context.scheduler(), replica, presence);
         bridgeFinder = new BridgeFinder(context.scheduler(), peers.getPlanner(), dials, replica, presence);
-        healCheck = new HealCheck(replica, dials, topology, demotions, selector, metered);
+        healCheck = new HealCheck(replica, dials, topology, penalties, selector, metered);
         contacts = new SiteContacts(dials);
         directDelivery = new DirectDelivery(replica, topology, presence, peers.getSites());
     }
@@ -107,7 +107,7 @@ public final class TreeDissemination implements Dissemination {
                 && presence.getAbsences().isEmpty()
                 && healCheck.getTarget() == null
                 && replica.getMembers().stream()
-                        .noneMatch(member -> member.isUnreachable() || demotions.isDemoted(member, now))
+                        .noneMatch(member -> member.isUnreachable() || penalties.isDemoted(member, now))
                 && replica.getLinks().stream()
                         .allMatch(link ->
                                 link.getState().isEager() == link.getState().isTreeEdge());
@@ -154,7 +154,7 @@ public final class TreeDissemination implements Dissemination {
             return true;
         }
         long now = scheduler.getNow();
-        Comparator<Peer> preference = Comparator.comparing((Peer peer) -> demotions.isDemoted(peer, now))
+        Comparator<Peer> preference = Comparator.comparing((Peer peer) -> penalties.isDemoted(peer, now))
                 .thenComparingInt(ranking::getIndex);
         return replica.getLinks().stream()
                         .noneMatch(other -> other.getState().isEager()

@@ -16,8 +16,6 @@ final class ConnectionAdmission {
     /** Closing resets a connection and discards its unread messages, so the refused server gets this time to read. */
     private static final long REFUSAL_DELAY_MILLIS = 200;
 
-    private static final long FIRST_FRAME_TIMEOUT_MILLIS = 60_000;
-
     private final String serverName;
     private final Scheduler scheduler;
     private final Directory directory;
@@ -39,8 +37,6 @@ final class ConnectionAdmission {
                 .findFirst()
                 .ifPresent(entry -> closeDeferredConnection(entry.getKey()));
         deferredConnections.put(connectionId, certificate);
-        scheduler.scheduleAction(
-                scheduler.getNow() + FIRST_FRAME_TIMEOUT_MILLIS, () -> closeDeferredConnection(connectionId));
     }
 
     /** Returns the certificate of a deferred connection, or null if {@code connectionId} is not one. */

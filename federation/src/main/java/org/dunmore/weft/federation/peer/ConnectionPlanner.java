@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.dunmore.weft.federation.admission.TokenBucket;
-import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
+import org.dunmore.weft.federation.peer.DialRateLimiter.Cost;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
@@ -26,9 +26,6 @@ public final class ConnectionPlanner {
     private static final long FIRST_LAZY_TIMEOUT_MILLIS = 15_000;
     /** One handshake in 3 s. */
     private static final int OVERDUE_LINK_BYTES_PER_SECOND = 1000;
-
-    /** Once the budget has refused the unprioritized urgent retries for this long, one of them gets a turn. */
-    private static final long STARVATION_TIMEOUT_MILLIS = 10_000;
 
     private static final long MIN_HEAL_INTERVAL_MILLIS = 1000;
     private static final int MAX_HEAL_INTERVAL_FACTOR = 16;
@@ -49,14 +46,14 @@ public final class ConnectionPlanner {
 
     private final Scheduler scheduler;
     private final Collection<Peer> peers;
-    private final SoleContacts soleContacts = new SoleContacts(new SoleContactListener());
+    private final SinglePathDetector singlePaths = new SinglePathDetector(new SoleContactListener());
     private final boolean metered;
     private final DialPolicy policy;
     private final UplinkMonitor uplink;
     private final Listener listener;
     private final DialExtensions extensions;
     private final Dialer dialer;
-    private final UpkeepBudget budget;
+    private final DialRateLimiter budget;
     private final TokenBucket unbudgetedDials =
             new TokenBucket(UNBUDGETED_DIALS_PER_SECOND, 2 * UNBUDGETED_DIALS_PER_SECOND);
     private final TokenBucket overdueLinkBytes =
@@ -65,8 +62,6 @@ public final class ConnectionPlanner {
     private final Map<Peer, DialNeed> needs = new HashMap<>();
     private final Set<DialNeed> openNeeds = new LinkedHashSet<>();
     private long lastHealMillis = Scheduler.DISTANT_PAST;
-    /** When the budget first refused an unprioritized urgent retry after the last one that it granted. */
-    private long starvationStartMillis = Scheduler.NEVER;
 
     ConnectionPlanner(
             Scheduler scheduler,
@@ -82,9 +77,9 @@ public final class ConnectionPlanner {
         this.uplink = uplink;
         this.listener = listener;
         policy = new DialPolicy(self, peers, metered, sites, uplink, listener::getLastAppendMillis);
-        extensions = new DialExtensions(metered, uplink);
+        extensions = new DialExtensions(metered, uplink, scheduler::drawFraction);
         dialer = new Dialer(scheduler, extensions, new DialListener());
-        budget = new UpkeepBudget(metered, uplink, scheduler::drawFraction);
+        budget = new DialRateLimiter(metered, uplink, scheduler::drawFraction);
         alarm = new Alarm(scheduler, this::planDials);
     }
 
@@ -109,7 +104,7 @@ public final class ConnectionPlanner {
         }
     }
 
-    /** Puts the requests for {@code peer} before the other urgent ones, because a room without a parent or a server without a relay waits for it. */
+    /** Gives the requests for {@code peer} more turns than the other urgent ones, because a room without a parent or a server without a relay waits for it. */
     public void prioritizePeer(Peer peer) {
         getNeed(peer).orphanLeaseEndMillis = scheduler.getNow() + LEASE_MILLIS;
     }
@@ -241,9 +236,9 @@ public final class ConnectionPlanner {
                 .filter(other -> !other.equals(peer) && !other.getAddresses().isEmpty() && other.sharesSiteWith(peer))
                 .toList();
         sitePeers.forEach(other -> getNeed(other).siteRecoveredMillis = now);
-        soleContacts.recordRecovery(sitePeers);
+        singlePaths.recordRecovery(sitePeers);
         if (!metered && !peer.isSeedPlaceholder()) {
-            soleContacts.startCheck(peer, sitePeers, now);
+            singlePaths.startCheck(peer, sitePeers, now);
         }
     }
 
@@ -269,17 +264,15 @@ public final class ConnectionPlanner {
                 candidates.add(new Candidate(need, priority, policy.getWaitRatio(need, priority, now)));
             }
         }
-        boolean starved = starvationStartMillis <= now - STARVATION_TIMEOUT_MILLIS;
+
         candidates.sort(Comparator.comparing((Candidate candidate) -> !candidate.priority.isUrgent())
-                .thenComparing(candidate -> now >= candidate.need.orphanLeaseEndMillis
-                        && !(starved && isUnprioritizedUrgentRetry(candidate.need, candidate.priority, now)))
                 .thenComparing(candidate -> candidate.priority != DialPriority.FIRST_LAZY || candidate.need.isRetry())
                 .thenComparingDouble(candidate -> -candidate.waitRatio));
         for (Candidate candidate : candidates) {
             candidate.need.dueMillis = advanceNeed(candidate.need, candidate.priority, now);
             nextMillis = Math.min(nextMillis, candidate.need.dueMillis);
         }
-        nextMillis = Math.min(nextMillis, soleContacts.advanceChecks(now));
+        nextMillis = Math.min(nextMillis, singlePaths.advanceChecks(now));
         alarm.wakeAt(Math.max(nextMillis, now + MIN_PLAN_INTERVAL_MILLIS));
     }
 
@@ -304,7 +297,7 @@ public final class ConnectionPlanner {
             return now + POLL_MILLIS;
         }
         long timeoutMillis =
-                Math.max(policy.getTimeoutMillis(need, priority, now), soleContacts.getWitnessTimeoutMillis(peer));
+                Math.max(policy.getTimeoutMillis(need, priority, now), singlePaths.getWitnessTimeoutMillis(peer));
         long extendedMillis = extensions.getDurationMillis(peer, priority, now);
         Cost cost =
                 policy.findCost(need, priority, metered ? Math.max(timeoutMillis, extendedMillis) : timeoutMillis, now);
@@ -313,26 +306,20 @@ public final class ConnectionPlanner {
         } else if (!unbudgetedDials.tryAcquire(now)) {
             dueMillis = unbudgetedDials.getAvailableMillis(now);
         }
-        if (isUnprioritizedUrgentRetry(need, priority, now)) {
-            starvationStartMillis = now < dueMillis ? Math.min(starvationStartMillis, now) : Scheduler.NEVER;
-        }
+
         if (now < dueMillis) {
             return dueMillis;
         }
         need.lastDialMillis = now;
         need.failureOutdated = false;
-        soleContacts.recordDial(peer, now);
+        singlePaths.recordDial(peer, now);
         extensions.recordDial(peer, priority, now);
         dialer.startDial(
                 peer,
                 timeoutMillis,
                 extendedMillis,
-                cost != null && cost.serverBytes() == UpkeepBudget.HANDSHAKE_BYTES);
+                cost != null && cost.serverBytes() == DialRateLimiter.HANDSHAKE_BYTES);
         return now + Math.min(POLL_MILLIS, policy.getRetryMillis(peer, priority));
-    }
-
-    private static boolean isUnprioritizedUrgentRetry(DialNeed need, DialPriority priority, long now) {
-        return priority.isUrgent() && need.isRetry() && now >= need.orphanLeaseEndMillis;
     }
 
     /** Charges a room's first lazy link outside the budget once it has waited too long, unless the link may be very slow. */
@@ -356,7 +343,7 @@ public final class ConnectionPlanner {
         return need.failureOutdated || need.peer.lastReachedMillis >= need.lastDialMillis ? 0 : POLL_MILLIS;
     }
 
-    private final class SoleContactListener implements SoleContacts.Listener {
+    private final class SoleContactListener implements SinglePathDetector.Listener {
         @Override
         public long getLastDialMillis(Peer peer) {
             return getNeed(peer).lastDialMillis;

@@ -2,8 +2,8 @@ package org.dunmore.weft.federation.peer;
 
 import java.util.Collection;
 import java.util.function.LongSupplier;
-import org.dunmore.weft.federation.peer.UpkeepBudget.Cost;
-import org.dunmore.weft.federation.peer.UpkeepBudget.Share;
+import org.dunmore.weft.federation.peer.DialRateLimiter.Cost;
+import org.dunmore.weft.federation.peer.DialRateLimiter.Share;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class DialPolicy {
     /** After the first recovery of a heal, the urgent dials have this long to connect and start their gaps. */
     private static final long RECOVERY_YIELD_MILLIS = 3000;
-    /** If a large gap then arrives, further lazy links to other sites wait this long. */
-    private static final long GAP_YIELD_MILLIS = 15_000;
 
     /** Ends before TCP's fourth SYN at 7 s, which could not be answered in time. */
     private static final long HEAL_RETRY_TIMEOUT_MILLIS = 6900;
@@ -28,6 +26,9 @@ final class DialPolicy {
 
     /** While the budget is short, a pair that its other end searches is dialed this many times less often. */
     private static final int DEFERRED_SEARCH_FACTOR = 4;
+
+    /** While the budget is short, a prioritized peer is dialed this many times as often. */
+    private static final int PRIORITIZED_FACTOR = 8;
 
     private final Peer self;
     private final Collection<Peer> peers;
@@ -62,11 +63,13 @@ final class DialPolicy {
         return lowered ? DialPriority.REQUIRED : priority;
     }
 
-    /** Returns the time since the request, or for a retry since the last dial, in retry intervals. */
+    /** Returns the time since the request, or for a retry since the last dial, in retry intervals and weighted. */
     double getWaitRatio(DialNeed need, DialPriority priority, long now) {
         long waitMillis = now - (need.isRetry() ? need.lastDialMillis : need.requestedMillis);
         boolean deferred = priority == DialPriority.SEARCH && isSearchedByPeer(need.peer);
-        return (double) waitMillis / getRetryMillis(need.peer, priority) / (deferred ? DEFERRED_SEARCH_FACTOR : 1);
+        double weight =
+                now < need.orphanLeaseEndMillis ? PRIORITIZED_FACTOR : 1.0 / (deferred ? DEFERRED_SEARCH_FACTOR : 1);
+        return weight * waitMillis / getRetryMillis(need.peer, priority);
     }
 
     long getRetryMillis(Peer peer, DialPriority priority) {
@@ -107,9 +110,10 @@ final class DialPolicy {
             // A member's request outlasts the report of its return by one lease.
             return uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS + ConnectionPlanner.LEASE_MILLIS;
         }
-        boolean yieldsToGap =
-                priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan()) && uplink.hasStoredGapInHeal();
-        return uplink.getHealStartMillis() + (yieldsToGap ? GAP_YIELD_MILLIS : RECOVERY_YIELD_MILLIS);
+        boolean yieldsToGap = priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan());
+        return Math.max(
+                uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS,
+                yieldsToGap ? uplink.getGapEndMillis() : Scheduler.DISTANT_PAST);
     }
 
     /**
@@ -134,7 +138,7 @@ final class DialPolicy {
             return getOptionalCost(need, now);
         }
         return need.needsUrgentConnection(now) && !isHandshakeFree(need, now)
-                ? createLinkCost(Share.PACED_HANDSHAKE, UpkeepBudget.HANDSHAKE_BYTES, need.peer)
+                ? createLinkCost(Share.PACED_HANDSHAKE, DialRateLimiter.HANDSHAKE_BYTES, need.peer)
                 : null;
     }
 
@@ -154,7 +158,7 @@ final class DialPolicy {
         Peer peer = need.peer;
         long contactMillis =
                 peer.getUnreachableSinceMillis() - Math.max(need.siteRecoveredMillis, peer.getRecoveredMillis());
-        return (contactMillis < SoleContacts.RECENT_RECOVERY_MILLIS && !uplink.hasRateEvidence())
+        return (contactMillis < SinglePathDetector.RECENT_RECOVERY_MILLIS && !uplink.hasRateEvidence())
                 || peers.stream()
                         .anyMatch(other -> other.isConnected()
                                 && other.sharesSiteWith(peer)
@@ -167,7 +171,7 @@ final class DialPolicy {
      */
     private boolean isSearchedByPeer(Peer peer) {
         boolean lowerEndSearches = ((peer.getNameHash() ^ self.getNameHash()) & 1) == 0;
-        boolean assignedToPeer = sites.getOwnSiteSize() > SoleContacts.SMALL_SITE_SIZE
+        boolean assignedToPeer = sites.getOwnSiteSize() > SinglePathDetector.SMALL_SITE_SIZE
                 && lowerEndSearches == (peer.getNameHash() < self.getNameHash());
         return !peer.isMetered()
                 && !self.getAddresses().isEmpty()
@@ -175,7 +179,9 @@ final class DialPolicy {
     }
 
     private Cost getRetryCost(Peer peer, DialPriority priority, long timeoutMillis, long now) {
-        int bytes = UpkeepBudget.SYN_BYTES
+        // A relayed dial is answered from the relays' reports, and a metered server's intervals limit its rate.
+        int synBytes = metered && peer.getAddresses().isEmpty() ? 0 : DialRateLimiter.SYN_BYTES;
+        int bytes = synBytes
                 * (metered || (priority != DialPriority.GAP && hasFailedInHeal(peer, now))
                         ? countSyns(timeoutMillis)
                         : 1);
@@ -210,10 +216,10 @@ final class DialPolicy {
         DialPriority priority = need.connections.findPriority(now);
         if (priority != null && need.peer.getMinRoundTripMillis() >= 0) {
             Share share = priority == DialPriority.SEARCH ? Share.AUDIT : Share.LAZY_LINK;
-            return createCost(share, UpkeepBudget.HANDSHAKE_BYTES, need.peer, now);
+            return createCost(share, DialRateLimiter.HANDSHAKE_BYTES, need.peer, now);
         }
         Share share = need.findPriority(now) == DialPriority.SEARCH ? Share.FIRST_PROBE : Share.LAZY_LINK;
-        return createCost(share, UpkeepBudget.PROBE_BYTES, need.peer, now);
+        return createCost(share, DialRateLimiter.PROBE_BYTES, need.peer, now);
     }
 
     private Cost createCost(Share share, int bytes, Peer peer, long now) {

@@ -16,8 +16,8 @@ final class Dialer {
     private static final long SHORT_DIAL_TIMEOUT_MILLIS = 950;
 
     private static final long LONG_DIAL_TIMEOUT_MILLIS = 3500;
-    /** One dial in this many waits long, in case the path has become slower than the last measurement. */
-    private static final int LONG_DIAL_PERIOD = 8;
+    /** While the round trip is unknown, one dial in this many waits long. */
+    private static final int LONG_DIAL_PERIOD = 4;
 
     /** The limit for each peer, so that frequent retries do not accumulate sockets. */
     private static final int MAX_EXTENDED_DIALS = 3;
@@ -120,9 +120,8 @@ final class Dialer {
     /** Returns the timeout of the next dial of {@code peer}. If {@code expectsQueue}, it allows for a full queue each way. */
     static long getTimeoutMillis(Peer peer, boolean expectsQueue) {
         int dialNumber = peer.dialCount + 1;
-        boolean useLongTimeout = dialNumber % LONG_DIAL_PERIOD == 0
-                || (peer.isSeedPlaceholder() && peer.failureCount == 0)
-                || (peer.path.getRoundTripMillis() < 0 && dialNumber % (LONG_DIAL_PERIOD / 2) == 2);
+        boolean useLongTimeout = (peer.isSeedPlaceholder() && peer.failureCount == 0)
+                || (peer.path.getRoundTripMillis() < 0 && dialNumber % LONG_DIAL_PERIOD == 2);
         long pathMillis = peer.hasFailed() && !useLongTimeout
                 ? (expectsQueue ? 3 : 1) * peer.path.getUncongestedRoundTripMillis()
                 : 3L * peer.path.getRoundTripMillis();
@@ -193,9 +192,9 @@ final class Dialer {
         dial.phase = Phase.CONNECTED;
         peer.addressIndex = dial.addressIndex;
         int roundTripMillis = measuredMillis > 0 ? measuredMillis : (int) (now - dial.startMillis);
-        if (peer.hasFailed()
-                && roundTripMillis > Math.max(SHORT_DIAL_TIMEOUT_MILLIS, peer.path.getUncongestedRoundTripMillis())) {
-            extensions.recordSlowAnswer(roundTripMillis, now);
+        if (peer.hasFailed()) {
+            long timeoutMillis = Math.max(SHORT_DIAL_TIMEOUT_MILLIS, peer.path.getUncongestedRoundTripMillis());
+            extensions.recordRecovery(roundTripMillis > timeoutMillis, roundTripMillis, now);
         }
         peer.recordRoundTrip(roundTripMillis, now);
         long lastSynMillis = now - roundTripMillis;

@@ -60,6 +60,7 @@ public final class Directory {
     private final Set<ServerKey> revokedKeys = new HashSet<>();
     private long digest;
     private int version;
+    private boolean atHub;
     private boolean hasDescriptorOfOtherDisk;
 
     Directory(NodeContext context, Listener listener) {
@@ -164,11 +165,16 @@ public final class Directory {
         ServerCertificate certificate = context.identity().certificate();
         NodeSettings settings = context.settings();
         Descriptor known = getPeer(certificate.name()).descriptor;
+        // A change of the published site rebuilds the trees, so the mark outlasts splits and restarts.
+        atHub |= known != null
+                && known.site().equals(Descriptor.UNLABELED_HUB)
+                && known.addresses().equals(settings.addresses());
+        String site = settings.site().isEmpty() && atHub ? Descriptor.UNLABELED_HUB : settings.site();
         if (known != null
                 && (known.certificate().generation() > certificate.generation()
                         || (known.certificate().key().equals(certificate.key())
                                 && known.addresses().equals(settings.addresses())
-                                && known.site().equals(settings.site())
+                                && known.site().equals(site)
                                 && known.metered() == settings.metered()))) {
             return;
         }
@@ -176,10 +182,16 @@ public final class Directory {
                 ? context.scheduler().getWallMillis()
                 : Math.min(known.version(), Long.MAX_VALUE - 1) + 1;
         Descriptor descriptor =
-                new Descriptor(certificate, nextVersion, settings.addresses(), settings.site(), settings.metered());
+                new Descriptor(certificate, nextVersion, settings.addresses(), site, settings.metered());
         ByteWriter record = new ByteWriter().writeByte(DESCRIPTOR_RECORD);
         descriptor.writeSigned(record, context.identity().signingKey());
         storeDescriptor(descriptor, record.toByteArray());
+    }
+
+    /** Publishes {@link Descriptor#UNLABELED_HUB}, unless this server has a site label. */
+    void markAsHub() {
+        atHub = true;
+        publishOwnDescriptor();
     }
 
     long handleDigest(Connection connection, DirectoryDigest message) {

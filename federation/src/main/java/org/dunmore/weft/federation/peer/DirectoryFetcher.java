@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers peers' digests. Each peer that gets a summary sends all that it lacks, so many records come from one at a time. */
 final class DirectoryFetcher {
-    private static final long POLL_MILLIS = 200;
 
     /** Copies of this many records cost about as much as a summary. */
     private static final int MAX_SMALL_DIFFERENCE = 8;
@@ -40,6 +39,7 @@ final class DirectoryFetcher {
 
     void recordNewServer() {
         lastRecordMillis = scheduler.getNow();
+        fetchAlarm.wakeNow();
     }
 
     /** Answers a digest that differs from this server's, and returns the cost. */
@@ -68,23 +68,22 @@ final class DirectoryFetcher {
         if (waitingDigests.isEmpty()) {
             return;
         }
-        if (fetch == null || !isRunning(fetch)) {
+        if (scheduler.getNow() >= getFetchEndMillis()) {
             Map.Entry<Connection, DirectoryDigest> next = waitingDigests.pollFirstEntry();
             startFetch(next.getKey(), next.getValue());
         }
-        fetchAlarm.wakeAfter(POLL_MILLIS);
+        fetchAlarm.wakeAt(getFetchEndMillis());
+    }
+
+    private long getFetchEndMillis() {
+        return fetch != null && fetch.source.isOpen() && ownDigest.get().recordCount() < fetch.recordCount
+                ? Math.max(fetch.startMillis, lastRecordMillis)
+                        + fetch.source.getPeer().getPeriodMillis()
+                : Scheduler.DISTANT_PAST;
     }
 
     private void startFetch(Connection source, DirectoryDigest message) {
         fetch = new Fetch(source, message.recordCount(), scheduler.getNow());
         summarySender.accept(source);
-    }
-
-    private boolean isRunning(Fetch started) {
-        long deadlineMillis = Math.max(started.startMillis, lastRecordMillis)
-                + started.source.getPeer().getPeriodMillis();
-        return started.source.isOpen()
-                && ownDigest.get().recordCount() < started.recordCount
-                && scheduler.getNow() < deadlineMillis;
     }
 }

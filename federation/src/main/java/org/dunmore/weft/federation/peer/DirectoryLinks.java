@@ -28,20 +28,11 @@ final class DirectoryLinks {
     private static final long START_DELAY_MILLIS = 30_000;
 
     private static final long POLL_MILLIS = 1000;
-    /** The least time between two dials of peers that have already failed. */
-    private static final long RETRY_INTERVAL_MILLIS = 10_000;
-
-    private static final long METERED_RETRY_INTERVAL_MILLIS = 120_000;
 
     // Handshakes cost at most 400 bit/s, or 27 bit/s if metered, also if a peer closes each link.
     private static final double HANDSHAKES_PER_SECOND = 1.0 / 60;
     private static final double METERED_HANDSHAKES_PER_SECOND = 1.0 / 900;
     private static final int HANDSHAKE_BURST = 4;
-
-    /** The least time between two requests to the seeds because no server of a higher rank is reachable. */
-    private static final long SEED_FALLBACK_INTERVAL_MILLIS = 300_000;
-
-    private static final long METERED_SEED_FALLBACK_INTERVAL_MILLIS = 3_600_000;
 
     private final Scheduler scheduler;
     private final boolean metered;
@@ -61,8 +52,6 @@ final class DirectoryLinks {
 
     private @Nullable Peer target;
     private long targetSinceMillis;
-    private long nextRetryMillis = Scheduler.DISTANT_PAST;
-    private long nextSeedFallbackMillis = Scheduler.DISTANT_PAST;
 
     /** {@code connections} is a view of the open connections. */
     DirectoryLinks(
@@ -124,12 +113,10 @@ final class DirectoryLinks {
         }
         if (target != null && target.getLastFailedAttemptMillis() >= targetSinceMillis) {
             target = null;
-            nextRetryMillis = now + (metered ? METERED_RETRY_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS);
-            if (linkCount == 0 && now >= nextSeedFallbackMillis) {
+            if (linkCount == 0 && !handshakes.isHalfEmpty(now)) {
                 // The other servers may have new addresses, or a firewall may admit only the seeds.
+                handshakes.spendTokens(now, 1);
                 seeds.requestConnections();
-                nextSeedFallbackMillis =
-                        now + (metered ? METERED_SEED_FALLBACK_INTERVAL_MILLIS : SEED_FALLBACK_INTERVAL_MILLIS);
             }
         }
         if (target == null && now >= firstDialMillis && handshakes.getAvailableMillis(now) <= now) {
@@ -165,7 +152,7 @@ final class DirectoryLinks {
         return directory.getPeers().stream()
                 .filter(peer -> filter.test(peer) && !peer.isConnected() && ranksAboveSelf(peer))
                 .filter(peer -> peer.descriptor != null && directory.isCurrent(peer.descriptor.certificate()))
-                .filter(peer -> !peer.isOnProbation(now) && (!peer.hasFailed() || now >= nextRetryMillis))
+                .filter(peer -> !peer.isOnProbation(now))
                 .min(Comparator.comparingLong(
                                 (Peer peer) -> peer.hasFailed() ? peer.getLastFailedAttemptMillis() : Long.MIN_VALUE)
                         .thenComparing(Peer::isMetered)

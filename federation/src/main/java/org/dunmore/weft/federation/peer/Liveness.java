@@ -39,6 +39,7 @@ final class Liveness {
     private boolean reading = true;
     private boolean overdue;
     private boolean late;
+    private boolean siteSilent;
     private boolean awaitsPong;
     private boolean heard;
     private long lastHeardMillis;
@@ -46,6 +47,8 @@ final class Liveness {
     private long lastPongMillis = Scheduler.DISTANT_PAST;
     private long lastPackMillis = Scheduler.DISTANT_PAST;
     private long requestMillis;
+    private long lastRequestMillis = Scheduler.DISTANT_PAST;
+    private long unansweredSinceMillis = Scheduler.NEVER;
     private long responseDeadline = Scheduler.NEVER;
     private long overdueDeadline = Scheduler.NEVER;
     private long lateDeadline = Scheduler.NEVER;
@@ -65,13 +68,19 @@ final class Liveness {
         return overdue;
     }
 
+    boolean isSiteSilent() {
+        return siteSilent;
+    }
+
     boolean isLate() {
         return late;
     }
 
     /** Returns when the oldest message without a response was sent, or else {@link Scheduler#NEVER}. */
     long getUnansweredSinceMillis() {
-        return awaitsResponse() ? requestMillis : Scheduler.NEVER;
+        return Math.min(
+                unansweredSinceMillis,
+                awaitsPong && (late || pongDeadline != Scheduler.NEVER) ? lastPingMillis : Scheduler.NEVER);
     }
 
     /** Returns whether no pack has been sent for {@link #QUIET_MILLIS}. */
@@ -131,13 +140,18 @@ final class Liveness {
         acknowledgeDeadline = Scheduler.NEVER;
         lastPackMillis = message instanceof PackChunk ? now : lastPackMillis;
         boolean waived = timeout.batchInterval.isPeerWaivingResponses(now) && BatchInterval.isDeferrable(message);
-        if (needsResponse(message) && !waived && !awaitsResponse()) {
+        boolean isRequest = needsResponse(message) && !waived;
+        if (isRequest) {
+            lastRequestMillis = now;
+            unansweredSinceMillis = Math.min(unansweredSinceMillis, now);
+        }
+        if (isRequest && !awaitsResponse()) {
             requestMillis = now;
             responseDeadline = now + timeout.getTimeoutMillis(now);
             overdueDeadline = now
                     + timeout.getOverdueMillis(now)
                     - (expectsImmediatePong ? ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS : 0);
-            lateDeadline = now + timeout.getLateMillis(now);
+            lateDeadline = Math.min(lateDeadline, now + timeout.getLateMillis(now));
             alarm.wakeAt(Math.min(overdueDeadline, lateDeadline));
         }
         // After recent packs, a ping may wait in a queue that is not measured yet.
@@ -159,6 +173,16 @@ final class Liveness {
             if (!scheduler.hasStalledSince(lastPingMillis)) {
                 path.recordPong(lastHeardMillis - lastPingMillis, lastHeardMillis);
             }
+        }
+    }
+
+    /** Makes the peer late until its next bytes, as if a message of {@code sinceMillis} had no response. */
+    void recordSiteSilence(long sinceMillis) {
+        siteSilent = true;
+        if (!late) {
+            unansweredSinceMillis = Math.min(unansweredSinceMillis, sinceMillis);
+            lateDeadline = scheduler.getNow();
+            alarm.wakeNow();
         }
     }
 
@@ -195,10 +219,21 @@ final class Liveness {
         if (awaitsResponse() && !scheduler.hasStalledSince(requestMillis)) {
             timeout.recordResponse(lastHeardMillis - requestMillis, lastHeardMillis);
         }
+        long formerSinceMillis = unansweredSinceMillis;
         clearResponseDeadlines();
+        long answeredMillis = lastHeardMillis - path.getMinResponseMillis();
+        if (lastRequestMillis > answeredMillis && formerSinceMillis != Scheduler.NEVER) {
+            // These bytes left the peer before the last request arrived. The route may have become shorter, so a
+            // missing response makes the peer only late.
+            unansweredSinceMillis = Math.max(formerSinceMillis, answeredMillis);
+            lateDeadline = lastRequestMillis + timeout.getLateMillis(lastHeardMillis);
+            alarm.wakeAt(lateDeadline);
+        }
     }
 
     private void clearResponseDeadlines() {
+        siteSilent = false;
+        unansweredSinceMillis = Scheduler.NEVER;
         responseDeadline = Scheduler.NEVER;
         overdueDeadline = Scheduler.NEVER;
         lateDeadline = Scheduler.NEVER;

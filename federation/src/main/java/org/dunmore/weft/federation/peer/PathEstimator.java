@@ -143,7 +143,7 @@ final class PathEstimator {
     private void recordQueue(long millis, long now) {
         if (millis - minRoundTripMillis > getQueueThresholdMillis()) {
             lastQueuedMillis = now;
-            lastQueueDelayMillis = millis - minRoundTripMillis;
+            lastQueueDelayMillis = Math.min(millis - minRoundTripMillis, MAX_QUEUE_DELAY_MILLIS);
         }
     }
 
@@ -160,6 +160,13 @@ final class PathEstimator {
         queueDelayMillis =
                 Math.clamp(millis - minRoundTripMillis, getQueueDelayMillis(now) / 2, MAX_QUEUE_DELAY_MILLIS);
         lastPingMillis = now;
+    }
+
+    /** Returns the time after a message within which no response to it can arrive, or 0 until a ping has confirmed the route. */
+    long getMinResponseMillis() {
+        return pongCount == 0
+                ? 0
+                : Math.max(0, Math.min(minRoundTripMillis, minPongMillis) - getQueueThresholdMillis());
     }
 
     /** Returns the round trip with its present queue. The last ping corrects a handshake that has waited in a queue. */
@@ -203,8 +210,16 @@ final class PathEstimator {
         return delayClass;
     }
 
+    /** Returns the period by the latest handshake. */
+    long getHandshakePeriodMillis(boolean shared) {
+        return computePeriodMillis(shared, Math.max(0, roundTripMillis));
+    }
+
     long getPeriodMillis(boolean shared, long now) {
-        return (shared ? SHARED_PERIOD_MILLIS : LOCAL_PERIOD_MILLIS)
-                + PERIOD_ROUND_TRIPS * (Math.max(0, minRoundTripMillis) + getQueueDelayMillis(now));
+        return computePeriodMillis(shared, Math.max(0, minRoundTripMillis) + getQueueDelayMillis(now));
+    }
+
+    private static long computePeriodMillis(boolean shared, long pathMillis) {
+        return (shared ? SHARED_PERIOD_MILLIS : LOCAL_PERIOD_MILLIS) + PERIOD_ROUND_TRIPS * pathMillis;
     }
 }

@@ -142,6 +142,11 @@ public final class Peer {
         return connection != null && connection.isOverdue();
     }
 
+    /** Returns whether the peer is connected, and {@link SiteSilence} has found its whole site silent since its last bytes. */
+    public boolean isAtSilentSite() {
+        return connection != null && connection.liveness.isSiteSilent();
+    }
+
     public boolean isMetered() {
         return descriptor != null && descriptor.metered();
     }
@@ -158,6 +163,11 @@ public final class Peer {
     }
 
     public String getSiteLabel() {
+        return descriptor == null ? "" : descriptor.getSiteLabel();
+    }
+
+    /** Returns the site label, {@link Descriptor#UNLABELED_HUB} or an empty string. All servers agree on it. */
+    public String getPublishedSite() {
         return descriptor == null ? "" : descriptor.site();
     }
 
@@ -234,11 +244,19 @@ public final class Peer {
                         + connection.getCongestionMillis();
     }
 
+    /** Like {@link #getPeriodMillis}, but by the latest TCP handshake, so it needs no connection and late responses do not extend it. */
+    public long getHandshakePeriodMillis() {
+        return path.getHandshakePeriodMillis(isShared());
+    }
+
     /** Returns whether the link to the peer was full at the last calls of {@link Connection#measureQueueDelay}. */
     public boolean isPathSaturated() {
-        return connection != null
-                && (path.isSaturated(connection.liveness.getLastHeardMillis())
-                        || connection.getCongestionMillis() > path.getMinRoundTripMillis() + 100);
+        return connection != null && (path.isSaturated(connection.liveness.getLastHeardMillis()) || isCongested());
+    }
+
+    /** Returns whether responses have repeatedly been late, or are held back because the link is full. */
+    boolean isCongested() {
+        return getCongestionMillis() > path.getMinRoundTripMillis() + ResponseTimeout.JITTER_MILLIS;
     }
 
     /** Returns whether a handshake or a ping has waited in a queue at or after {@code millis}. */
@@ -248,7 +266,7 @@ public final class Peer {
 
     /** Returns the peer's site label, else the name that it gives its site, else an empty string. Both are claims. */
     public String getSite() {
-        return descriptor == null || descriptor.site().isEmpty() ? reportedSiteName : descriptor.site();
+        return getSiteLabel().isEmpty() ? reportedSiteName : getSiteLabel();
     }
 
     /** Returns a name that peers behind one link have in common. The link of a relayed connection is unknown. */
@@ -303,7 +321,13 @@ public final class Peer {
 
     /** Returns whether the peer was lately suspended or refused for a proven fault. No room then relies on it. */
     public boolean isOnProbation(long now) {
-        return now - Math.max(penaltyEndMillis, protocolFaults.getEndMillis()) < PROBATION_MILLIS;
+        return isOnProbation(Scheduler.DISTANT_PAST, now);
+    }
+
+    /** Like {@link #isOnProbation(long)}, but also counts one room's suspension, which ends at {@code suspensionEndMillis}. */
+    public boolean isOnProbation(long suspensionEndMillis, long now) {
+        return now - Math.max(suspensionEndMillis, Math.max(penaltyEndMillis, protocolFaults.getEndMillis()))
+                < PROBATION_MILLIS;
     }
 
     /** Returns whether the peer, by its last {@code Hello}, would refuse the root of {@code room} for its version. */

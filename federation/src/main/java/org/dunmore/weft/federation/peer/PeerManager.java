@@ -266,6 +266,11 @@ public final class PeerManager {
         return uplink.isHealing(scheduler.getNow());
     }
 
+    /** Returns whether part of a large gap has lately arrived in any room. */
+    public boolean isReceivingGap() {
+        return uplink.isReceivingGap(scheduler.getNow());
+    }
+
     /** Returns when the first peer of the latest heal came back. */
     public long getHealStartMillis() {
         return uplink.getHealStartMillis();
@@ -394,6 +399,9 @@ public final class PeerManager {
                 && context.settings().site().isEmpty()) {
             connections.values().forEach(this::sendHello);
         }
+        if (!isHealing() && sites.isAtHub(directory.getPeers())) {
+            directory.markAsHub();
+        }
         if (connections.isEmpty()) {
             seeds.requestConnections();
         }
@@ -444,6 +452,22 @@ public final class PeerManager {
         public void handleOverdueChanged(Connection connection) {
             if (connection.isOverdue() && !connection.getPeer().isOverWan() && !isHealing()) {
                 heartbeats.handleOverdueLanPeer();
+            }
+            if (connection.isLate()) {
+                connection.checkAlive(0);
+                Peer peer = connection.getPeer();
+                LOG.debug(
+                        "{} is late: no response in {} ms",
+                        peer.getName(),
+                        scheduler.getNow() - connection.getUnansweredSinceMillis());
+                if (peer.isShared()
+                        && !peer.isMetered()
+                        && !context.settings().metered()
+                        && !peer.getSite().isEmpty()) {
+                    long healStartMillis =
+                            uplink.isReconnecting(scheduler.getNow()) ? getHealStartMillis() : Scheduler.NEVER;
+                    SiteSilence.markSilentSite(peer, connections.values(), healStartMillis);
+                }
             }
             listener.onPeerChanged(connection.getPeer());
         }

@@ -19,7 +19,7 @@ final class ResponseTimeout {
     private static final int SLACK_FACTOR = 3;
     private static final long FIRST_CONGESTION_MILLIS = 1500;
     private static final int CONGESTION_GROWTH_FACTOR = 3;
-    private static final long JITTER_MILLIS = 100;
+    static final long JITTER_MILLIS = 100;
     private static final long SLACK_HALF_LIFE_MILLIS = 20_000;
 
     // After a heal all rooms reconnect at once, so a new connection over a shared link may lose several retransmissions

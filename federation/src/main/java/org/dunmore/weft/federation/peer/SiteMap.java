@@ -17,6 +17,9 @@ public final class SiteMap {
     /** A transfer has left slow start after this many periods, and a pause of one period ends it. */
     private static final int SLOW_START_PERIODS = 2;
 
+    public static final int MAX_CAMP_SIZE = 3;
+    public static final int MIN_LARGE_SITE_SIZE = 8;
+
     private static final class Capacity {
         long rate = DEFAULT_RATE;
         RateMeter transfer = new RateMeter(0);
@@ -85,8 +88,22 @@ public final class SiteMap {
         return ownSiteSize;
     }
 
+    /** Returns whether this server's site is large, and it is connected to at least two camps among {@code peers}. */
+    boolean isAtHub(Collection<Peer> peers) {
+        return ownSiteSize >= MIN_LARGE_SITE_SIZE
+                && peers.stream()
+                                .filter(peer -> peer.isConnected()
+                                        && peer.isShared()
+                                        && !peer.getSite().isEmpty()
+                                        && getSiteSize(peer) <= MAX_CAMP_SIZE)
+                                .map(Peer::getSite)
+                                .distinct()
+                                .count()
+                        > 1;
+    }
+
     /** Returns how many servers are known to be at the site of {@code peer}. */
-    int getSiteSize(Peer peer) {
+    public int getSiteSize(Peer peer) {
         return peer.isShared() ? remoteSiteSizes.getOrDefault(peer.getSite(), 1) : ownSiteSize;
     }
 

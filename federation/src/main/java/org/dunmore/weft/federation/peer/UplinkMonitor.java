@@ -8,16 +8,15 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** Decides how far optional dials yield to a heal or to a saturated WAN link (docs/connections.md#yielding). */
 final class UplinkMonitor {
-    /** Recoveries, or signs of saturation, that are at most this far apart belong to one episode. */
-    private static final long EPISODE_GAP_MILLIS = 30_000;
 
+    /** Recoveries, or signs of saturation, that are at most this far apart belong to one episode. */
     private static final long RECONNECTION_MILLIS = 20_000;
+
     private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
-    private static final long MAX_CONGESTION_MILLIS = 1000;
+    private static final long MIN_RATE_WINDOW_MILLIS = 4000;
     /** One transfer queues about a round trip each way. A longer delay than that and this comes from many flows. */
     private static final long MIN_OVERLOAD_DELAY_MILLIS = 1500;
 
-    private static final long MAX_OVERLOAD_DELAY_MILLIS = 12_000;
     /** One peer can feign an overload, so it counts only this long after a heal began. */
     private static final long MAX_OVERLOAD_MILLIS = 120_000;
 
@@ -47,7 +46,13 @@ final class UplinkMonitor {
     private long lastSaturatedMillis = Scheduler.DISTANT_PAST;
     private long sampledMillis = Scheduler.DISTANT_PAST;
     private long maxCongestionMillis;
-    private PeakRateMeter packRate = new PeakRateMeter();
+    private long gapStartMillis;
+    private long lastGapBytesMillis = Scheduler.DISTANT_PAST;
+    private long gapBytes;
+
+    /** The highest mean rate that the latest gap has had since its start. */
+    private long gapBytesPerSecond;
+
     private boolean hasRateEvidence;
 
     /** {@code peers} is a view of all peers. {@code lastBulkMillis} gives when part of a large gap was last stored. */
@@ -58,9 +63,10 @@ final class UplinkMonitor {
 
     /** Records that an unreachable peer has answered. */
     void recordRecovery(long now) {
-        if (now - lastRecoveryMillis > EPISODE_GAP_MILLIS) {
+        if (!isReconnecting(now)) {
             firstRecoveryMillis = now;
-            packRate = new PeakRateMeter();
+            lastGapBytesMillis = Scheduler.DISTANT_PAST;
+            gapBytesPerSecond = 0;
             hasRateEvidence = false;
         }
         lastRecoveryMillis = now;
@@ -69,8 +75,17 @@ final class UplinkMonitor {
 
     /** Records bytes of a pack from any peer. A relay passes a gap on as fast as it crosses the site's link. */
     void recordPackBytes(int byteCount, long now) {
-        packRate.addBytes(byteCount, now);
-        hasRateEvidence |= packRate.getBytesPerSecond(now) > SLOW_LINK_RATE;
+        if (now - lastGapBytesMillis > MAX_BULK_PAUSE_MILLIS) {
+            gapStartMillis = now;
+            gapBytes = 0;
+            gapBytesPerSecond = 0;
+        }
+        lastGapBytesMillis = now;
+        gapBytes += byteCount;
+        // A relay passes on a whole pack at once, so the first bytes have taken an unknown time to cross the link.
+        gapBytesPerSecond =
+                Math.max(gapBytesPerSecond, 1000 * gapBytes / Math.max(now - gapStartMillis, MIN_RATE_WINDOW_MILLIS));
+        hasRateEvidence |= gapBytesPerSecond > SLOW_LINK_RATE;
     }
 
     /** Records that the TLS handshake with {@code peer} took {@code millis}. */
@@ -89,10 +104,6 @@ final class UplinkMonitor {
 
     long getHealStartMillis() {
         return firstRecoveryMillis;
-    }
-
-    boolean hasStoredGapInHeal() {
-        return lastBulkMillis.getAsLong() >= firstRecoveryMillis;
     }
 
     /**
@@ -115,11 +126,7 @@ final class UplinkMonitor {
         long doublingCount = Math.max(0, now - restartMillis) / DOUBLING_MILLIS;
         int slowdown = (competesWithHeal && !hasRateEvidence ? MAX_HEAL_SLOWDOWN : MAX_SLOWDOWN)
                 >> Math.min(doublingCount, Integer.SIZE - 1);
-        return Math.max(
-                1,
-                Math.min(
-                        slowdown,
-                        FULL_BUDGET_GAP_RATE / Math.max(1, packRate.getBytesPerSecond(now) - SLOW_LINK_RATE)));
+        return Math.max(1, Math.min(slowdown, FULL_BUDGET_GAP_RATE / Math.max(1, gapBytesPerSecond - SLOW_LINK_RATE)));
     }
 
     /** Returns whether a handshake or a gap has shown a link of over 400 kbit/s since the last heal began. */
@@ -154,8 +161,13 @@ final class UplinkMonitor {
         return maxCongestionMillis;
     }
 
-    private boolean isReceivingGap(long now) {
-        return now - lastBulkMillis.getAsLong() <= MAX_BULK_PAUSE_MILLIS;
+    /** Returns when the latest gap counts as complete, unless more of it is stored. */
+    long getGapEndMillis() {
+        return lastBulkMillis.getAsLong() + MAX_BULK_PAUSE_MILLIS;
+    }
+
+    boolean isReceivingGap(long now) {
+        return now <= getGapEndMillis();
     }
 
     private void samplePeers(long now) {
@@ -174,10 +186,9 @@ final class UplinkMonitor {
                     saturatedSites.put(peer.getSite(), now);
                 }
                 // The link's scheduler keeps the queue short, so the batch interval shows what a queue otherwise would.
-                long delayMillis = Math.clamp(
+                long delayMillis = Math.max(
                         peer.path.getRecentQueueDelayMillis(now),
-                        peer.connection == null ? 0 : peer.connection.getBatchIntervalMillis() / 2,
-                        MAX_OVERLOAD_DELAY_MILLIS);
+                        peer.connection == null ? 0 : peer.connection.getBatchIntervalMillis() / 2);
                 if (delayMillis > Math.max(MIN_OVERLOAD_DELAY_MILLIS, 2L * peer.getMinRoundTripMillis())) {
                     overloadDelays.merge(peer.getSite(), delayMillis, Math::max);
                 }
@@ -186,7 +197,7 @@ final class UplinkMonitor {
         }
         // One peer can be late by itself, so it counts alone only early in a heal.
         if (saturatedPeerCount > (now - firstRecoveryMillis <= RECONNECTION_MILLIS ? 0 : 1)) {
-            if (now - lastSaturatedMillis > EPISODE_GAP_MILLIS) {
+            if (now - lastSaturatedMillis > RECONNECTION_MILLIS) {
                 firstSaturatedMillis = now;
             }
             lastSaturatedMillis = now;
@@ -195,6 +206,6 @@ final class UplinkMonitor {
 
     private static boolean showsSaturation(Peer peer, long now) {
         boolean failedAgain = peer.hasFailed() && now - peer.getRecoveredMillis() < RECONNECTION_MILLIS;
-        return failedAgain || peer.path.hasRecentQueue(now) || peer.getCongestionMillis() > MAX_CONGESTION_MILLIS;
+        return failedAgain || peer.path.hasRecentQueue(now) || peer.isCongested();
     }
 }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -24,8 +25,7 @@ final class HomeRelays {
     /** Once there is a home, only this many unreachable candidates that rank above it are probed. */
     private static final int MAX_PROBED_COUNT = 4;
 
-    /** A metered server can afford a lazy probe about every 15 s, so the probes of other sites take every second one. */
-    private static final long SITE_PROBE_INTERVAL_MILLIS = 25_000;
+    private static final double FIRST_OF_SITE_WEIGHT = 2;
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -70,21 +70,28 @@ final class HomeRelays {
                         .toList(),
                 1);
         if (registeredLinks.isEmpty()) {
-            prioritizeOtherSites(candidates);
+            probeNextCandidate(candidates);
         }
     }
 
-    /** A site's servers fail together, so the first of each site without an urgent probe precedes the other lazy ones. */
-    private void prioritizeOtherSites(List<Peer> candidates) {
+    /**
+     * Gives the urgent budget to the candidate that has waited longest, so that both budgets serve one rotation. A site's
+     * servers fail together, so the first candidate of each site counts its wait several times.
+     */
+    private void probeNextCandidate(List<Peer> candidates) {
+        long now = context.scheduler().getNow();
         Set<String> siteLabels = new HashSet<>();
-        candidates.stream().limit(HOME_COUNT).map(Peer::getSiteLabel).forEach(siteLabels::add);
-        List<Peer> firstCandidates = candidates.stream()
+        Set<Peer> firstCandidates = candidates.stream()
                 .filter(candidate -> siteLabels.add(candidate.getSiteLabel()))
-                .toList();
-        long dueMillis = context.scheduler().getNow() - SITE_PROBE_INTERVAL_MILLIS * firstCandidates.size();
-        firstCandidates.stream()
-                .filter(candidate -> candidate.isUnreachable() && candidate.getLastFailedAttemptMillis() <= dueMillis)
-                .forEach(peers.getPlanner()::prioritizePeer);
+                .collect(Collectors.toSet());
+        candidates.stream()
+                .filter(Peer::isUnreachable)
+                .max(Comparator.comparingDouble(candidate -> (now - candidate.getLastFailedAttemptMillis())
+                        * (firstCandidates.contains(candidate) ? FIRST_OF_SITE_WEIGHT : 1)))
+                .ifPresent(candidate -> {
+                    peers.getPlanner().requestProbe(candidate, DialPriority.REQUIRED);
+                    peers.getPlanner().prioritizePeer(candidate);
+                });
     }
 
     private void connectToFirst(List<Peer> candidates, int count) {
@@ -103,12 +110,8 @@ final class HomeRelays {
                 if (link != null && registeredLinks.add(link)) {
                     link.sendMessage(new RelayMessage.Register());
                 }
-            } else if (registeredLinks.isEmpty() || probedCount < MAX_PROBED_COUNT) {
-                boolean urgent = probedCount++ < count && registeredLinks.isEmpty();
-                peers.getPlanner().requestProbe(candidate, urgent ? DialPriority.REQUIRED : DialPriority.LAZY);
-                if (urgent) {
-                    peers.getPlanner().prioritizePeer(candidate);
-                }
+            } else if (registeredLinks.isEmpty() || probedCount++ < MAX_PROBED_COUNT) {
+                peers.getPlanner().requestProbe(candidate, DialPriority.LAZY);
             }
         }
     }

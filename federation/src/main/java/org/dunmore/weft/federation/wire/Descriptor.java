@@ -21,6 +21,12 @@ public record Descriptor(
     public static final int MAX_ADDRESSES = 8;
     public static final int MAX_TEXT_BYTES = 262;
 
+    /**
+     * The {@code site} of a server without a label that has found itself at a hub. Earlier releases read it as a label, and
+     * so derive the same ranking.
+     */
+    public static final String UNLABELED_HUB = "(unlabeled hub)";
+
     private static final byte[] SIGNATURE_CONTEXT = "weft descriptor v1\0".getBytes(UTF_8);
 
     /** Reads a descriptor and its signature, and checks both. Throws {@link MalformedDataException}. */
@@ -43,6 +49,11 @@ public record Descriptor(
 
     public void writeSigned(ByteWriter writer, SigningKey signingKey) {
         writeFields(writer).writeBytes(signingKey.sign(getSignedBytes()));
+    }
+
+    /** Returns the configured label, or an empty string. */
+    public String getSiteLabel() {
+        return site.equals(UNLABELED_HUB) ? "" : site;
     }
 
     public boolean supersedes(Descriptor other) {

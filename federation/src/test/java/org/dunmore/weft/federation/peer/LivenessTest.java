@@ -8,6 +8,8 @@ import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The deadlines of a connection whose peer is 600 ms away and silent. */
 class LivenessTest implements TimeSource, Liveness.Listener {
@@ -22,6 +24,27 @@ class LivenessTest implements TimeSource, Liveness.Listener {
     @Test
     void serverReadsItsSocketsAfterAStallBeforeAResponseIsOverdue() {
         assertThat(measureOverdueMillis(new Message.Ping(), 2000)).isBetween(2800L, 2900L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "400, true", "500, false", "1300, false"})
+    void bytesAnswerARequestOnlyAfterAboutARoundTrip(int delayMillis, boolean expectsLate) {
+        Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
+        PathEstimator path = new PathEstimator();
+        path.recordRoundTrip(600, false, now);
+        path.recordPong(600, now);
+        Liveness liveness = new Liveness(scheduler, path, new ResponseTimeout(path, 0, now), this);
+        liveness.recordSent(new Message.Hello(List.of(), ""));
+        scheduler.scheduleAction(delayMillis, () -> liveness.recordReceived(new Message.Pong(), 2));
+
+        while (now < 1700) {
+            now += 10;
+            scheduler.runDueTimers();
+        }
+
+        assertThat(liveness.isLate()).isEqualTo(expectsLate);
+        assertThat(liveness.getUnansweredSinceMillis()).isEqualTo(expectsLate ? 0 : Scheduler.NEVER);
+        assertThat(liveness.isOverdue()).isFalse();
     }
 
     private long measureOverdueMillis(Message message, long stallMillis) {

@@ -37,6 +37,42 @@ class CutDeliveryTest {
                 .isLessThan(MAX_DELIVERY_MILLIS);
     }
 
+    /** The cut destroys the last message of server 3. A packet that was already in flight then looks like a response. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 3000})
+    void packetFromBeforeTheCutDoesNotHideIt(int pauseMillis) {
+        TreeFixture fixture = createSites().startServers();
+        Fixture room = new Fixture(fixture.simulation, fixture.createRankedRoom(0, 1, 3));
+        Fixture otherRoom = new Fixture(fixture.simulation, fixture.createRankedRoom(0, 3));
+        room.sendMessage(3);
+        fixture.simulation.runFor(pauseMillis);
+        otherRoom.sendMessage(0);
+        fixture.simulation.runFor(100);
+
+        // A simulated cut also destroys the packets in flight, so the second direction is cut later.
+        fixture.network.blockPair(fixture.selectSites("bc"), fixture.selectSites("a"));
+        fixture.simulation.scheduleAction(450, () -> fixture.cutSites("a", "bc"));
+
+        assertThat(room.awaitEvent(1, room.sendMessage(3))).isLessThan(MAX_DELIVERY_MILLIS);
+    }
+
+    @Test
+    void earlierOutageOfTheEdgeDoesNotEnlargeTheBacklog() {
+        TreeFixture fixture = createSites().startServers();
+        Fixture room = new Fixture(fixture.simulation, fixture.createRankedRoom(0, 1, 3));
+        fixture.cutSites("a", "b");
+        room.sendMessage(1);
+        fixture.simulation.runFor(600);
+        fixture.network.healNetwork();
+        fixture.simulation.runFor(3000);
+        room.sendMessages(1, 2 * Message.DirectPack.MAX_EVENTS);
+        fixture.simulation.runFor(7000);
+
+        fixture.cutSites("a", "bc");
+
+        assertThat(room.awaitEvent(3, room.sendMessage(1))).isLessThan(MAX_DELIVERY_MILLIS);
+    }
+
     /** The surviving sites cite events of site a that only one of them has received. */
     @ParameterizedTest
     @ValueSource(ints = {20, 70, 300})

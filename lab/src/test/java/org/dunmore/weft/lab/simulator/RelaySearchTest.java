@@ -27,7 +27,7 @@ class RelaySearchTest {
     }
 
     @Test
-    @ExpectedToFail("each other site is probed once in 25 s times the number of sites")
+    @ExpectedToFail("one rotation over 21 sites takes about 55 s of a metered server's idle traffic")
     void campsMeetAtTheOnlyOneOfManySitesThatReturns() {
         for (long seed = 1; seed <= 4; seed++) {
             assertCampsMeet(seed, 90, index -> "depot" + index);

@@ -22,6 +22,20 @@ class TreeTest {
     private static final long FAST_BITS_PER_SECOND = 10_000_000;
 
     @Test
+    void unlabeledCampsTakeTheirParentsFromTheHub() {
+        TreeFixture fixture = new TreeFixture("aaaaaaaaabcd");
+        List.of("ab", "ac", "ad", "bc", "bd", "cd").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
+        fixture.simulation.getServers().forEach(server -> server.setSite(""));
+        fixture.startServers().simulation.createRoom(fixture.simulation.getServers());
+        fixture.simulation.runFor(60_000);
+
+        // By their hashes alone, the camps rank above the hub's server 0.
+        RoomId roomId = fixture.createRankedRoom(9, 10, 0);
+
+        assertThat(fixture.getParents(roomId)).isEqualTo(Map.of(9, 0, 10, 0));
+    }
+
+    @Test
     void siteTakesAnotherSiteOfItsSideWithoutWaitingForAPong() {
         TreeFixture fixture = createTriangle(FAST_BITS_PER_SECOND);
         RoomId roomId = fixture.createRankedRoom(0, 1, 2);

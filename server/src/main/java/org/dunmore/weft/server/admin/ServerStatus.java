@@ -174,7 +174,7 @@ public record ServerStatus(
                         ? requireNonNull(overviewRow).lastContactMs()
                         : unreachableSince,
                 descriptor == null ? List.of() : descriptor.addresses(),
-                descriptor == null ? "" : descriptor.site(),
+                descriptor == null ? "" : descriptor.getSiteLabel(),
                 descriptor != null && descriptor.metered(),
                 peer.earlierRelease(),
                 peer.missingRoomVersions().stream()

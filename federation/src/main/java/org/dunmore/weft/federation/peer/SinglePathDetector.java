@@ -11,7 +11,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
  * Decides whether a peer that has recovered is the only one of its site to do so (docs/connections.md#bridges). If it is,
  * the link has not healed, and no other server is likely to cross the cut.
  */
-final class SoleContacts {
+final class SinglePathDetector {
     /** This many other peers of the site must leave a dial unanswered. */
     private static final int WITNESS_COUNT = 2;
 
@@ -73,7 +73,7 @@ final class SoleContacts {
     private final Listener listener;
     private final List<Check> checks = new ArrayList<>();
 
-    SoleContacts(Listener listener) {
+    SinglePathDetector(Listener listener) {
         this.listener = listener;
     }
 

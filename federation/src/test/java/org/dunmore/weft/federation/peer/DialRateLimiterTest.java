@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The dials of one planner in a site of 50 servers. Every other peer is 600 ms away and answers no dial. */
-class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
+class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
     private static final int SITE_SIZE = 50;
 
     private long now = 1_000_000;
@@ -33,7 +33,7 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
     private final ConnectionPlanner planner =
             new ConnectionPlanner(scheduler, Peer.createSeedPlaceholder("self"), peers, false, sites, uplink, this);
 
-    UpkeepBudgetTest() {
+    DialRateLimiterTest() {
         sites.updateOwnSite(createPeers("west", SITE_SIZE - 1, 1), _ -> null);
     }
 
@@ -192,9 +192,12 @@ class UpkeepBudgetTest implements TimeSource, ConnectionPlanner.Listener {
             planner.requestConnection(peers.get(2), DialPriority.FIRST_LAZY);
         };
 
-        assertThat(collectDials(14_000, requests))
+        assertThat(collectDials(40_000, () -> {
+                    lastBulkMillis = now;
+                    requests.run();
+                }))
                 .hasSameElementsAs(peers.get(2).getAddresses());
-        assertThat(collectDials(5000, requests)).containsAll(peers.get(1).getAddresses());
+        assertThat(collectDials(15_000, requests)).containsAll(peers.get(1).getAddresses());
     }
 
     @ParameterizedTest

@@ -10,16 +10,13 @@ import org.dunmore.weft.federation.reconcile.Demotion;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 
 /** The members that one room does not rely on as relays. They rank behind all other candidates. */
-final class Demotions {
-
-    /** A peer counts as demoted for this long after a suspension in the room. */
-    private static final long PROBATION_MILLIS = 300_000;
+final class RelayPenalties {
 
     private final RoomReplica replica;
     private final PeerManager peers;
     private final Map<Peer, Demotion> roomDemotions = new HashMap<>();
 
-    Demotions(RoomReplica replica, PeerManager peers) {
+    RelayPenalties(RoomReplica replica, PeerManager peers) {
         this.replica = replica;
         this.peers = peers;
     }
@@ -50,8 +47,7 @@ final class Demotions {
     boolean isDemoted(Peer peer, long now) {
         Demotion inRoom = roomDemotions.get(peer);
         Demotion latest = replica.findSharedDemotion(peer);
-        return peer.isOnProbation(now)
-                || now - replica.getSuspendedUntil(peer) <= PROBATION_MILLIS
+        return peer.isOnProbation(replica.getSuspendedUntil(peer), now)
                 || (inRoom != null && inRoom.isActive(now))
                 || (latest != null && latest.appliesToAllRooms(now));
     }

@@ -9,13 +9,13 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.junit.jupiter.api.Test;
 
 /** One peer of a site that is 600 ms away answers at {@link #ANSWER_MILLIS}. */
-class SoleContactsTest implements SoleContacts.Listener {
+class SinglePathDetectorTest implements SinglePathDetector.Listener {
     private static final long ANSWER_MILLIS = 100_000;
 
-    private final SoleContacts soleContacts = new SoleContacts(this);
+    private final SinglePathDetector soleContacts = new SinglePathDetector(this);
     private final Peer contact = createFailedPeer(0);
     private final List<Peer> sitePeers = IntStream.rangeClosed(1, 12)
-            .mapToObj(SoleContactsTest::createFailedPeer)
+            .mapToObj(SinglePathDetectorTest::createFailedPeer)
             .toList();
     private final List<Peer> probedPeers = new ArrayList<>();
     private long lastDialMillis = Scheduler.DISTANT_PAST;

@@ -7,7 +7,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The bytes that dials may cost this server, and its whole site on WAN links (docs/connections.md#the-budget). */
-final class UpkeepBudget {
+final class DialRateLimiter {
     static final int SYN_BYTES = 60;
     /** An answered probe has four packets. */
     static final int PROBE_BYTES = 4 * SYN_BYTES;
@@ -66,7 +66,7 @@ final class UpkeepBudget {
     private final UplinkMonitor uplink;
     private final DoubleSupplier randomFractions;
 
-    UpkeepBudget(boolean metered, UplinkMonitor uplink, DoubleSupplier randomFractions) {
+    DialRateLimiter(boolean metered, UplinkMonitor uplink, DoubleSupplier randomFractions) {
         this.randomFractions = randomFractions;
         this.metered = metered;
         this.uplink = uplink;
