@@ -87,7 +87,7 @@ final class SlidingExchange implements SyncExchange {
         }
         return new SyncScope(
                 since.replaceProgress(
-                        state.hasAccountData() ? since.streamPosition() : 0, progressByRoom, since.invites()),
+                        request.hasAccountData() && !state.hasAccountData() ? 0 : since.streamPosition(), progressByRoom, since.invites()),
                 SyncOptions.fromConfig(
                         new RoomConfig(
                                 0,
