@@ -1,10 +1,11 @@
 package org.dunmore.weft.server.feed;
 
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.graph.Room;
@@ -21,7 +22,8 @@ final class RoomQueue {
     private final CommitGate commitGate;
     private final long delayMillis;
     private final List<Consumer<Room>> listeners = new ArrayList<>();
-    private final SequencedSet<Room> rooms = new LinkedHashSet<>();
+    private final Deque<Room> rooms = new ArrayDeque<>();
+    private final BitSet queuedNumbers = new BitSet();
     private final Runnable drainTask = this::drainRooms;
     private boolean isScheduled;
 
@@ -36,7 +38,12 @@ final class RoomQueue {
     }
 
     void addRoom(Room room) {
-        if (listeners.isEmpty() || !rooms.add(room) || isScheduled) {
+        if (listeners.isEmpty() || queuedNumbers.get(room.getNumber())) {
+            return;
+        }
+        queuedNumbers.set(room.getNumber());
+        rooms.add(room);
+        if (isScheduled) {
             return;
         }
         isScheduled = true;
@@ -52,7 +59,9 @@ final class RoomQueue {
         long deadlineNanos = System.nanoTime() + FairScheduler.SLICE_NANOS;
         int remainingCount = rooms.size();
         do {
-            notifyListeners(rooms.removeFirst());
+            Room room = rooms.removeFirst();
+            queuedNumbers.clear(room.getNumber());
+            notifyListeners(room);
         } while (--remainingCount > 0 && System.nanoTime() - deadlineNanos < 0);
         isScheduled = !rooms.isEmpty();
         if (isScheduled) {

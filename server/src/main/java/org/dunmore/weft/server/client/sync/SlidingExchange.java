@@ -87,7 +87,9 @@ final class SlidingExchange implements SyncExchange {
         }
         return new SyncScope(
                 since.replaceProgress(
-                        request.hasAccountData() && !state.hasAccountData() ? 0 : since.streamPosition(), progressByRoom, since.invites()),
+                        request.hasAccountData() && !state.hasAccountData() ? 0 : since.streamPosition(),
+                        progressByRoom,
+                        since.invites()),
                 SyncOptions.fromConfig(
                         new RoomConfig(
                                 0,

@@ -8,14 +8,12 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.ByteSearch;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.collection.SizedCache;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -194,25 +192,27 @@ public final class MessageIndex {
         }
         boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
         // Nearly all of a gap takes this path, which copies no content.
-        if (block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
-            if (!isLocal) {
-                block.messages.set(block.length);
-                return 0;
-            }
-            PackedBody packed = event.getPackedBody();
-            int endOffset = packed.textOffset() + packed.textLength();
-            // Without a quotation mark the text is only the property body, so it has no flag keeps_unread.
-            if (ByteSearch.findByte(packed.buffer(), '"', packed.textOffset(), endOffset) >= endOffset) {
-                block.messages.set(block.length);
-                block.localSenders.put(
-                        block.length,
-                        requireNonNull(room.getStateGraph().findUser(event.getSender()))
-                                .index());
-                return packed.textLength();
-            }
+        if (!isLocal && block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
+            block.messages.set(block.length);
+            return 0;
         }
         EventBody body = event.getBody();
         int targetPosition = event.isState() ? -1 : findTargetPosition(body);
+        if (block.sealHash == 0
+                && !event.isState()
+                && isMessageType(body.type())
+                && body.erasure() == null
+                && OrdinaryContent.isOrdinary(body.content())
+                && !view.isRedactionTarget(event)) {
+            block.messages.set(block.length);
+            if (isLocal) {
+                block.localSenders.put(
+                        block.length,
+                        requireNonNull(room.getStateGraph().findUser(body.sender()))
+                                .index());
+            }
+            return body.content().length;
+        }
         if (targetPosition >= 0) {
             block.redactionTargets.put(block.length, targetPosition);
         }
