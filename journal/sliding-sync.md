@@ -1,0 +1,28 @@
+# Sliding sync on the engine of /sync
+
+## Problem
+
+Element X refuses a server without MSC4186. An initial `/sync` of 3,000 rooms takes five responses of 450 kB. The guarantees of `/sync` after heals, redactions and restores took many fixes, which a second reader would have to repeat.
+
+## Decision
+
+Both APIs use one long poll, one `SyncBatch` and one `RoomDelta`. A `SyncExchange` only selects rooms and encodes. The sync token says what a client may hold; a connection adds which rooms it was sent, under which configuration. A room that changes outside the ranges stays pending in the token.
+
+| Connection state | Verdict |
+|---|---|
+| Stored | Not built. It costs a write for each response, and a restore rolls it back anyway |
+| In memory, and a plain initial response after `M_UNKNOWN_POS` | Not built. matrix-js-sdk keeps its timelines then, so it would go on showing redacted text |
+| In memory, with the sync token in `pos` | Chosen. The refused `pos` seeds the next connection. No new stored state |
+| Accept any `pos` without an error | Not built. matrix-js-sdk repeats its subscriptions only after a 400 |
+
+The proposal limits every timeline to `timeline_limit`. Weft pages up to 1,000 events instead, as for a partial `/sync`, because matrix-js-sdk hides the gap before a limited timeline.
+
+Invites sort last and ignore the ranges, so that a flood of them displaces no joined room. `e2ee` has its own cursor: with the one of `/sync`, a connection without `to_device` would have deleted room keys unread.
+
+## What failed
+
+- **The newest window after an expiry.** 200 random runs with restarts and restores passed, but the real SDK did not show a message after a heal. Its code takes every event before one that it knows for old history. A resent window now ends at the client's cursor, and the rest follows in pages. Synthetic redactions follow a resent window for the same reason.
+- **Ordering by the change number**, which a receipt raises too. The order now follows appends; after a restart it starts from the change numbers.
+- **Opening every room to list it.** The first request took 2.0–2.2 s with 3,000 rooms. About half was four store scans for each room's view, and a sixth read create events for `not_room_types`. Subscriptions now need no view, and room types are a table: 0.4–0.7 s after a start, and 1.6 s in one run of the first sync ever. The two changes were measured only together. Later requests take 20–52 ms.
+
+What remains of the first request is spread over loading each room's state and a look-up in `USER_ROOMS`, in one task.
