@@ -14,6 +14,9 @@ public sealed interface Effect {
     /** Sends one frame. Answered by {@link Protocol#onWritten} when the socket has taken it. */
     record Send(long connectionId, byte[] frame) implements Effect {}
 
+    /** Says that the link's scheduler has granted the next {@code byteCount} bytes, so that they need no pacing. */
+    record GrantBytes(long connectionId, int byteCount) implements Effect {}
+
     /** Stops or resumes reading from the socket. Frames that were already read may still be delivered. */
     record SetReading(long connectionId, boolean enabled) implements Effect {}
 

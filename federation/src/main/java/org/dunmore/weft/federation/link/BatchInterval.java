@@ -45,10 +45,11 @@ public final class BatchInterval {
         return (long) (1000 * connectionCount * PACKET_BYTES / (LINK_SHARE * bytesPerSecond));
     }
 
-    /** Returns whether {@code message} only repeats state, so that it may wait for the interval and needs no response. */
+    /** Returns whether {@code message} only repeats state or precedes an event, so that it may wait for the interval and needs no response. */
     public static boolean isDeferrable(Message message) {
         return switch (message) {
             case Message.Announce announce -> announce.chainLengths().isEmpty();
+            case Message.TransactionTags tags -> tags.action() == Message.TagAction.STORE;
             case Message.Presence _, Message.RoomDigests _ -> true;
             default -> false;
         };

@@ -32,7 +32,8 @@ public final class BulkReceiver {
     }
 
     public void handleReport(LinkMessage.Report report) {
-        waitEndMillis = scheduler.getNow() + (report.backlogBytes() > 0 ? MAX_WAIT_MILLIS : 0);
+        boolean hasWaitingPacks = report.backlogBytes() > 0 && report.priority() < OutboundWork.BACKGROUND;
+        waitEndMillis = scheduler.getNow() + (hasWaitingPacks ? MAX_WAIT_MILLIS : 0);
         if (report.kind() == Kind.RECEIPT_REQUEST) {
             endpoint.sendLinkMessage(new LinkMessage.Receipt((int) scheduler.getNow()));
         } else if (report.kind() == Kind.GRANT_END) {

@@ -21,6 +21,7 @@ public final class BulkSender implements FairQueue.Worker {
     private final Scheduler scheduler;
     private final Endpoint endpoint;
     private final ConnectionFlow flow;
+    private final BackgroundQueue background;
     private final StreamQueue streams = new StreamQueue();
 
     // The sizes of the open grants, from this server's scheduler and from the peer's.
@@ -44,6 +45,10 @@ public final class BulkSender implements FairQueue.Worker {
     public BulkSender(LinkSchedulers links, Endpoint endpoint) {
         this.endpoint = endpoint;
         scheduler = links.scheduler;
+        background = new BackgroundQueue(scheduler, queue -> {
+            addStream(queue);
+            endpoint.wakeSender();
+        });
         flow = new ConnectionFlow(links, endpoint, false, delayMeter, byteCount -> {
             ownGrants.enqueue(byteCount);
             endpoint.wakeSender();
@@ -54,6 +59,10 @@ public final class BulkSender implements FairQueue.Worker {
         int priority = endpoint.isOverWan() ? stream.getPriority() : OutboundWork.LIVE;
         streams.putStream(stream, priority);
         backlogChanged |= priority != OutboundWork.LIVE;
+    }
+
+    public BackgroundQueue getBackgroundQueue() {
+        return background;
     }
 
     public boolean isChunking() {
@@ -108,6 +117,7 @@ public final class BulkSender implements FairQueue.Worker {
     }
 
     public void close() {
+        background.clear();
         streams.clear();
         flow.close();
     }
@@ -188,9 +198,12 @@ public final class BulkSender implements FairQueue.Worker {
                 && scheduler.getNow() - lastBurstMillis > endpoint.getMinRoundTripMillis()) {
             // The first bytes after a pause need no grant, which saves a small gap one round trip.
             burstEnd = Kind.DEMAND;
-            burstLimitBytes = DelayWindow.getInitialBytes(streams.getBulkPriority());
+            burstLimitBytes = DelayWindow.getInitialBytes(OutboundWork.getRemainingBytes(streams.getBulkPriority()));
         } else if (announcesBacklog) {
             announceBacklog();
+        }
+        if (burstEnd != null) {
+            endpoint.setGrantedBytes(burstLimitBytes);
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.function.IntConsumer;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.link.LinkScheduler.Grant;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class ConnectionFlow implements LinkScheduler.Flow {
     private int priority;
     private int demandBytes;
     private long undeliveredBytes;
+    private long lastDeliveredIssueMillis = Scheduler.DISTANT_PAST;
 
     /** {@code grantListener} receives the size of each grant. */
     ConnectionFlow(
@@ -49,7 +51,8 @@ final class ConnectionFlow implements LinkScheduler.Flow {
         demandBytes = OutboundWork.getGapPriority(backlogBytes)
                 - openGrants.stream().mapToInt(held -> held.grant.byteCount).sum();
         if (demandBytes > 0) {
-            LinkScheduler current = links.getScheduler(endpoint.getLinkName(), inbound, priority);
+            LinkScheduler current =
+                    links.getScheduler(endpoint.getLinkName(), inbound, OutboundWork.getRemainingBytes(priority));
             if (link != null && !link.equals(current)) {
                 link.removeFlow(this);
             }
@@ -75,22 +78,27 @@ final class ConnectionFlow implements LinkScheduler.Flow {
         Grant grant = held.grant;
         QueueDelayMeter.Delays delays = delayMeter.measureExchange(
                 grant.sentMillis, peerClockMillis, links.scheduler.getNow(), endpoint.getMinRoundTripMillis());
-        long queueMillis = delays.estimateQueueMillis(inbound);
-        long roundTripMillis = delays.roundTripMillis();
-        if (packetRoundTripMillis > 0 && grant.flowBytes >= MIN_PACKET_SAMPLE_BYTES) {
-            roundTripMillis = Math.clamp(packetRoundTripMillis, delays.minRoundTripMillis(), roundTripMillis);
-            queueMillis = Math.min(queueMillis, roundTripMillis - delays.minRoundTripMillis());
-        }
+        long queueMillis = !inbound && endpoint.isOwnSiteSmaller()
+                ? delays.getMaxOutboundMillis()
+                : delays.estimateQueueMillis(inbound);
+        long roundTripMillis = packetRoundTripMillis > 0 && grant.flowBytes >= MIN_PACKET_SAMPLE_BYTES
+                ? Math.clamp(packetRoundTripMillis, delays.minRoundTripMillis(), delays.roundTripMillis())
+                : delays.roundTripMillis();
+        boolean followsGrant = grant.issuedMillis == lastDeliveredIssueMillis;
+        lastDeliveredIssueMillis = grant.issuedMillis;
         undeliveredBytes -= grant.byteCount;
         held.link.releaseGrant(
                 grant,
                 new DelayWindow.Sample(
                         grant.inFlightBytes,
+                        held.link.countDeliveredBytes(grant) * roundTripMillis / delays.roundTripMillis(),
                         grant.used ? grant.burstBytes : 0,
-                        delays.estimateBurstMillis(inbound),
+                        delays.estimateBurstMillis(inbound, followsGrant),
                         roundTripMillis,
                         delays.minRoundTripMillis(),
-                        queueMillis));
+                        queueMillis,
+                        inbound ? links.getOutboundQueueMillis(endpoint.getLinkName()) : 0,
+                        links.countBusySchedulers(inbound)));
     }
 
     void close() {
@@ -114,6 +122,12 @@ final class ConnectionFlow implements LinkScheduler.Flow {
     @Override
     public long getUndeliveredBytes() {
         return undeliveredBytes;
+    }
+
+    @Override
+    public long getOldestGrantMillis() {
+        HeldGrant oldest = sentGrants.isEmpty() ? openGrants.peek() : sentGrants.peek();
+        return oldest == null ? Scheduler.NEVER : oldest.grant.issuedMillis;
     }
 
     @Override

@@ -12,10 +12,25 @@ final class DelayWindow {
     /** The bulk bytes that fit one packet with their chunk header, their report and TLS's overhead. */
     static final int PACKET_BYTES = 1380;
 
+    /** Below one packet, pacing leaves round trips without a grant. */
+    private static final int MIN_BYTES = PACKET_BYTES / 4;
+
+    /** What all of a server's windows in one direction add in a round trip. It evens out shares, and lengthens the queue. */
+    private static final int INCREMENT_BYTES = PACKET_BYTES / 2;
+
+    /** TCP smooths its round trip over about 16 packets, which is then at most one grant. */
+    private static final int MIN_CURRENT_ROUND_TRIP_BYTES = 64 * PACKET_BYTES;
+
+    /** A longer wait shows that retransmissions are lost too, as in a full queue. */
+    private static final int MAX_REPAIR_ROUND_TRIPS = 2;
+
+    private static final double LATE_STARTUP_GAIN = 1.4;
+    private static final double LOSSY_LINK_GAIN = 1.05;
     private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_INITIAL_BYTES = 10 * PACKET_BYTES;
     private static final int BACKLOG_PER_INITIAL_BYTE = 32;
-    private static final int GRANTS_PER_WINDOW = 4;
+    private static final int MIN_GRANTS_PER_WINDOW = 4;
+    private static final int MAX_GRANTS_PER_WINDOW = 6;
     private static final int MIN_TARGET_MILLIS = 50;
     private static final int MIN_ESTIMATE_COUNT = 3;
     private static final double PACING_GAIN = 1.25;
@@ -34,20 +49,26 @@ final class DelayWindow {
      * The measurement of one grant.
      *
      * @param inFlightBytes the part of the window that was in use once the grant was issued
+     * @param deliveredBytes what all flows delivered in a round trip, on average since the grant was issued
      * @param burstBytes the bytes of this grant and of those that were issued with it
      * @param burstDelayMillis how much longer than the least round trip that burst took
      * @param roundTripMillis the round trip of its last byte, if possible without the time in sockets
      * @param queueMillis how much longer its last byte took than an empty link needs for a small packet
+     * @param reverseQueueMillis the queue delay of the other direction, or 0 if it is unknown
+     * @param shareCount how many windows of this server may share the link
      */
     record Sample(
             int inFlightBytes,
+            long deliveredBytes,
             int burstBytes,
             long burstDelayMillis,
             long roundTripMillis,
             long minRoundTripMillis,
-            long queueMillis) {}
+            long queueMillis,
+            long reverseQueueMillis,
+            int shareCount) {}
 
-    private record Estimate(long millis, long windowBytes, long roundTripMillis) {}
+    private record Estimate(long millis, long windowBytes, long roundTripMillis, long queueMillis) {}
 
     private final ArrayDeque<Estimate> estimates = new ArrayDeque<>();
     private int windowBytes;
@@ -81,7 +102,12 @@ final class DelayWindow {
 
     /** Returns the size of a grant, in whole packets. Each grant costs a small packet in the other direction. */
     int getGrantBytes() {
-        return Math.ceilDiv(windowBytes, GRANTS_PER_WINDOW * PACKET_BYTES) * PACKET_BYTES;
+        // A grant whose own bytes take longer than the target would shrink the window on an empty link.
+        double grantCount = Math.clamp(
+                PACING_GAIN * linkRoundTripMillis / Math.max(1, targetMillis),
+                MIN_GRANTS_PER_WINDOW,
+                MAX_GRANTS_PER_WINDOW);
+        return (int) Math.max(1, Math.round(windowBytes / grantCount / PACKET_BYTES)) * PACKET_BYTES;
     }
 
     /** Returns this server's share of the link, or infinity until the window has filled the link. */
@@ -96,6 +122,11 @@ final class DelayWindow {
                 && now - estimates.getLast().millis < getGrantTimeoutMillis();
     }
 
+    /** Returns the least queue delay of about the last round trip. */
+    long getQueueMillis() {
+        return estimates.stream().mapToLong(Estimate::queueMillis).min().orElse(0);
+    }
+
     /** Returns the age at which a grant probably waits for a retransmission. */
     long getGrantTimeoutMillis() {
         return estimates.isEmpty() ? INITIAL_GRANT_TIMEOUT_MILLIS : 5 * linkRoundTripMillis / 4 + targetMillis;
@@ -108,43 +139,77 @@ final class DelayWindow {
 
     void recordSample(Sample sample, long now) {
         long roundTripMillis = sample.roundTripMillis;
-        baselineMillis = Math.min(baselineMillis, sample.queueMillis);
+        targetMillis = MIN_TARGET_MILLIS + sample.minRoundTripMillis / 3;
+        long delayMillis = removeLossDelay(sample);
+        baselineMillis = Math.min(baselineMillis, delayMillis);
         if (now < drainSamplesEndMillis) {
             return;
         }
-        if (sample.queueMillis > linkRoundTripMillis) {
+        if (delayMillis > linkRoundTripMillis) {
             lastLossMillis = now;
         }
-        long queueMillis = sample.queueMillis - baselineMillis;
-        targetMillis = MIN_TARGET_MILLIS + sample.minRoundTripMillis / 4;
+        long queueMillis = delayMillis - baselineMillis;
         if (queueMillis > targetMillis / 2) {
             lastQueuedMillis = now;
         }
-        lateSampleCount = queueMillis > targetMillis ? lateSampleCount + 1 : 0;
-        starting &= lateSampleCount < MIN_ESTIMATE_COUNT;
-        boolean doubles = starting ? lateSampleCount == 0 : now - lastQueuedMillis > roundTripMillis;
-        double gain = doubles ? 2 : Math.max(0.5, 1 + (double) (targetMillis - queueMillis) / roundTripMillis);
-        long estimateBytes = Math.max((long) (sample.inFlightBytes * gain) + PACKET_BYTES, estimateFromBurst(sample));
         if (queueMillis <= targetMillis) {
             lastOnTargetMillis = now;
-            estimateBytes = Math.max(estimateBytes, windowBytes);
         }
+        lateSampleCount = queueMillis >= targetMillis ? lateSampleCount + 1 : 0;
+        starting &= lateSampleCount < MIN_ESTIMATE_COUNT;
+        long estimateBytes = estimateWindowBytes(sample, queueMillis, now);
         // A lost packet delays some grants of a round trip, and a queue delays all, so the largest estimate counts.
-        estimates.add(new Estimate(now, estimateBytes, roundTripMillis));
+        estimates.add(new Estimate(now, estimateBytes, roundTripMillis, delayMillis));
         while (estimates.size() > MIN_ESTIMATE_COUNT && now - estimates.element().millis > roundTripMillis) {
             estimates.remove();
         }
         windowBytes = Math.clamp(
-                estimates.stream().mapToLong(Estimate::windowBytes).max().orElseThrow(), PACKET_BYTES, MAX_BYTES);
+                estimates.stream().mapToLong(Estimate::windowBytes).max().orElseThrow(), MIN_BYTES, MAX_BYTES);
         linkRoundTripMillis =
                 estimates.stream().mapToLong(Estimate::roundTripMillis).min().orElseThrow();
         // After losses, retransmissions would keep the queue from draining.
         if (now - Math.max(lastOnTargetMillis, lastLossMillis) > DRAIN_INTERVAL_ROUND_TRIPS * roundTripMillis) {
-            baselineMillis = sample.queueMillis;
+            baselineMillis = delayMillis;
             drainEndMillis = now + roundTripMillis;
             drainSamplesEndMillis = drainEndMillis + roundTripMillis;
             lastOnTargetMillis = drainSamplesEndMillis;
         }
+    }
+
+    /**
+     * Returns the queue delay without the wait behind a lost packet, which TCP's round trip excludes. That includes the other
+     * direction's queue, and lags by several windows if they are small. In those cases it proves no delay under the target.
+     */
+    private long removeLossDelay(Sample sample) {
+        if (sample.queueMillis > MAX_REPAIR_ROUND_TRIPS * sample.roundTripMillis) {
+            return sample.queueMillis;
+        }
+        long totalMillis = sample.roundTripMillis - sample.minRoundTripMillis;
+        long boundMillis = Math.max(totalMillis - sample.reverseQueueMillis, baselineMillis + targetMillis);
+        boolean isCurrent = sample.inFlightBytes >= MIN_CURRENT_ROUND_TRIP_BYTES;
+        return Math.min(sample.queueMillis, isCurrent ? Math.min(boundMillis, totalMillis) : boundMillis);
+    }
+
+    private long estimateWindowBytes(Sample sample, long queueMillis, long now) {
+        int incrementBytes = INCREMENT_BYTES / sample.shareCount;
+        double deviation = (double) (targetMillis - queueMillis) / sample.roundTripMillis;
+        if (deviation > 0) {
+            boolean isLinkEmpty = starting
+                    ? queueMillis <= 2 * targetMillis / 3
+                            && estimates.stream().allMatch(estimate -> estimate.queueMillis < targetMillis)
+                    : now - lastQueuedMillis > sample.roundTripMillis;
+            double gain = isLinkEmpty ? 2 : starting ? LATE_STARTUP_GAIN : Math.min(2, 1 + 2 * deviation);
+            // The grants of a silent peer count as in flight, but have left the link.
+            double usedBytes = Math.min(sample.inFlightBytes, sample.deliveredBytes + MIN_CURRENT_ROUND_TRIP_BYTES);
+            long estimateBytes = (long) (usedBytes * gain) + incrementBytes;
+            return Math.max(windowBytes, Math.max(estimateBytes, estimateFromBurst(sample)));
+        }
+        // A full queue and a lossy link look alike in such a sample, but only on the latter do deliveries keep up.
+        boolean followsLoss = sample.queueMillis > baselineMillis + queueMillis;
+        double usedBytes = followsLoss
+                ? LOSSY_LINK_GAIN * Math.min(sample.inFlightBytes, sample.deliveredBytes)
+                : sample.inFlightBytes;
+        return (long) (usedBytes * Math.max(0.5, 1 + deviation)) + incrementBytes;
     }
 
     /** The delay of a burst gives a lower bound on the link's rate. Returns half of the window for that rate. */

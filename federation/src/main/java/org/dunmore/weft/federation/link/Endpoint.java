@@ -12,6 +12,9 @@ public interface Endpoint {
     /** Returns whether so few servers share the peer's end of the link that the peer should schedule what it receives. */
     boolean isPeerSiteSmaller();
 
+    /** Returns whether this end schedules what it receives, as well as what it sends. */
+    boolean isOwnSiteSmaller();
+
     /** Returns a name that the connections over one link have in common. */
     String getLinkName();
 
@@ -24,6 +27,9 @@ public interface Endpoint {
     long getSentBytes();
 
     void sendLinkMessage(LinkMessage message);
+
+    /** Tells the transport that the next {@code byteCount} bytes have a grant. */
+    void setGrantedBytes(int byteCount);
 
     /** Reports that {@link BulkSender#hasWork} may have become true. */
     void wakeSender();

@@ -27,6 +27,9 @@ final class LinkScheduler {
         /** Returns the bytes of the grants that have not been delivered, however old they are. */
         long getUndeliveredBytes();
 
+        /** Returns when the oldest of those grants was issued, or else {@link Scheduler#NEVER}. */
+        long getOldestGrantMillis();
+
         void acceptGrant(LinkScheduler issuer, Grant grant);
     }
 
@@ -39,6 +42,7 @@ final class LinkScheduler {
         final long flowBytes;
 
         final int burstBytes;
+        long formerDeliveredBytes;
         long sentMillis;
         boolean used;
         int byteCount;
@@ -63,6 +67,7 @@ final class LinkScheduler {
     private final SequencedSet<Grant> inFlightGrants = new LinkedHashSet<>();
     private final SequencedSet<Grant> lateGrants = new LinkedHashSet<>();
     private long inFlightBytes;
+    private long deliveredBytes;
     private long grantCount;
     private int burstBytes;
     private double nextGrantMillis;
@@ -83,6 +88,14 @@ final class LinkScheduler {
         return window.getBytesPerSecond();
     }
 
+    long getQueueMillis() {
+        return window.getQueueMillis();
+    }
+
+    boolean isBusy() {
+        return !waitingFlows.isEmpty();
+    }
+
     void requestGrants(Flow flow) {
         waitingFlows.add(flow);
         issueGrants();
@@ -100,11 +113,17 @@ final class LinkScheduler {
         alarm.wakeNow();
     }
 
+    /** Returns the bytes of {@code grant}, and of all others that were delivered since its issue. */
+    long countDeliveredBytes(Grant grant) {
+        return deliveredBytes - grant.formerDeliveredBytes + grant.byteCount;
+    }
+
     /** {@code sample} is null if the grant's connection has closed. */
     void releaseGrant(Grant grant, DelayWindow.@Nullable Sample sample) {
         inFlightBytes -= inFlightGrants.remove(grant) ? grant.byteCount : 0;
         lateGrants.remove(grant);
         if (sample != null) {
+            deliveredBytes += grant.byteCount;
             window.recordSample(sample, scheduler.getNow());
         }
         alarm.wakeNow();
@@ -125,7 +144,11 @@ final class LinkScheduler {
         long maxUndeliveredBytes =
                 window.hasStandingQueue(now) ? windowBytes : (MAX_FLOW_WINDOW_COUNT + 1L) * windowBytes;
         while (inFlightBytes < Math.min(windowBytes, maxUndeliveredBytes - lateBytes)) {
-            Flow flow = selectFlow((long) MAX_FLOW_WINDOW_COUNT * windowBytes);
+            // The socket of a flow with a late grant may be repairing a loss, and would then hold further bytes back.
+            Flow flow = selectFlow(windowBytes, now - timeoutMillis);
+            if (flow == null || flow.getPriority() >= OutboundWork.BACKGROUND) {
+                flow = selectFlow(windowBytes, Scheduler.DISTANT_PAST);
+            }
             if (flow == null) {
                 return;
             }
@@ -140,6 +163,7 @@ final class LinkScheduler {
             nextGrantMillis = Math.max(nextGrantMillis, now - window.getPacingMillis(byteCount) / 2)
                     + window.getPacingMillis(byteCount);
             Grant grant = new Grant(now, byteCount, (int) Math.min(inFlightBytes, windowBytes), burstBytes, flow);
+            grant.formerDeliveredBytes = deliveredBytes;
             inFlightGrants.add(grant);
             waitingFlows.addLast(flow);
             grantCount++;
@@ -149,13 +173,17 @@ final class LinkScheduler {
         alarm.wakeAt((inFlightGrants.isEmpty() ? now : inFlightGrants.getFirst().issuedMillis) + timeoutMillis);
     }
 
-    private @Nullable Flow selectFlow(long maxUndeliveredBytes) {
+    /** Selects among the flows whose undelivered grants were all issued after {@code minGrantMillis}. */
+    private @Nullable Flow selectFlow(long windowBytes, long minGrantMillis) {
         waitingFlows.removeIf(flow -> flow.getDemandBytes() <= 0);
         boolean isFifoTurn = grantCount % FIFO_GRANT_PERIOD == FIFO_GRANT_PERIOD - 1;
+        // On such a turn all gaps rank alike, and so does all background work.
+        int divisor = isFifoTurn ? OutboundWork.BACKGROUND : 1;
         Flow selected = null;
         for (Flow flow : waitingFlows) {
-            if (flow.getUndeliveredBytes() < maxUndeliveredBytes
-                    && (selected == null || (!isFifoTurn && flow.getPriority() < selected.getPriority()))) {
+            if (flow.getUndeliveredBytes() < MAX_FLOW_WINDOW_COUNT * windowBytes
+                    && flow.getOldestGrantMillis() > minGrantMillis
+                    && (selected == null || flow.getPriority() / divisor < selected.getPriority() / divisor)) {
                 selected = flow;
             }
         }

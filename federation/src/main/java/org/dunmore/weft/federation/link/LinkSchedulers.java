@@ -29,6 +29,28 @@ public final class LinkSchedulers {
                 .orElse(Double.POSITIVE_INFINITY);
     }
 
+    /** Returns whether this server has bytes that wait for its own grants on a link. */
+    public boolean isSending(String linkName) {
+        LinkScheduler link = schedulers.get(new Key(linkName, false));
+        return link != null && link.isBusy();
+    }
+
+    /** Returns the outbound queue delay of a link, or 0 unless this server's own transfers measure it. */
+    long getOutboundQueueMillis(String linkName) {
+        LinkScheduler link = schedulers.get(new Key(linkName, false));
+        return link == null || !link.isBusy() ? 0 : link.getQueueMillis();
+    }
+
+    /** Returns to or from how many sites transfers are running, and at least 1. They may all share one uplink. */
+    int countBusySchedulers(boolean inbound) {
+        return (int) Math.max(
+                1,
+                schedulers.entrySet().stream()
+                        .filter(entry -> entry.getKey().inbound == inbound
+                                && entry.getValue().isBusy())
+                        .count());
+    }
+
     /** {@code backlogBytes} sets the initial window if the link was idle. */
     LinkScheduler getScheduler(String linkName, boolean inbound, int backlogBytes) {
         Key key = new Key(linkName, inbound);

@@ -7,6 +7,9 @@ public interface OutboundWork extends FairQueue.Worker {
     /** The priority of control messages and live events, which wait for no grant. */
     int LIVE = 0;
 
+    /** The least priority of {@link BackgroundQueue}, which waits for all gaps. Its bytes are added. */
+    int BACKGROUND = 1 << 30;
+
     /** Returns {@link #LIVE}, or the remaining bytes of a gap. Lower is more urgent. Only a connection over a WAN asks. */
     default int getPriority() {
         return LIVE;
@@ -14,6 +17,10 @@ public interface OutboundWork extends FairQueue.Worker {
 
     /** Returns the priority of a gap, which orders gaps by their {@code remainingBytes}. */
     static int getGapPriority(long remainingBytes) {
-        return Math.clamp(remainingBytes, LIVE, Integer.MAX_VALUE / 2);
+        return Math.clamp(remainingBytes, LIVE, BACKGROUND - 1);
+    }
+
+    static int getRemainingBytes(int priority) {
+        return priority % BACKGROUND;
     }
 }

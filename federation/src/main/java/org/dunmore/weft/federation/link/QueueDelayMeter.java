@@ -27,8 +27,20 @@ final class QueueDelayMeter {
             return (inbound ? inboundMillis : outboundMillis) + Math.min(unattributedMillis / 2, maxShareMillis);
         }
 
-        /** Estimates the delay that a burst has caused. That is all of it, unless the other direction is evidently full. */
-        long estimateBurstMillis(boolean inbound) {
+        /** Returns the outbound delay if the other direction has been empty once, as a camp's downlink usually has. */
+        long getMaxOutboundMillis() {
+            return outboundMillis + unattributedMillis;
+        }
+
+        /**
+         * Estimates the delay that a burst has caused. That is all of it, unless the other direction is evidently full, or an
+         * earlier grant of the burst had that delay too. The latter proves nothing if both may have waited for a lost packet.
+         */
+        long estimateBurstMillis(boolean inbound, boolean followsGrant) {
+            if (followsGrant && roundTripMillis < 2 * minRoundTripMillis) {
+                long addedMillis = inbound ? inboundMillis : outboundMillis;
+                return addedMillis + Math.min(unattributedMillis, addedMillis + unattributedMillis / 16);
+            }
             boolean isReverseFull = (inbound ? outboundMillis : inboundMillis) > minRoundTripMillis / 2;
             return isReverseFull ? estimateQueueMillis(inbound) : roundTripMillis - minRoundTripMillis;
         }

@@ -32,7 +32,7 @@ final class StreamQueue {
         Entry entry = new Entry(priority, entryCount++, stream);
         bulkEntries.add(entry);
         entriesByStream.put(stream, entry);
-        backlogBytes += priority;
+        backlogBytes += OutboundWork.getRemainingBytes(priority);
     }
 
     void removeStream(OutboundWork stream) {
@@ -81,7 +81,7 @@ final class StreamQueue {
         Entry entry = entriesByStream.remove(stream);
         if (entry != null) {
             bulkEntries.remove(entry);
-            backlogBytes -= entry.priority;
+            backlogBytes -= OutboundWork.getRemainingBytes(entry.priority);
         }
     }
 }

@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.FairQueue;
 import org.dunmore.weft.federation.compression.IdShortener;
+import org.dunmore.weft.federation.link.BackgroundQueue;
 import org.dunmore.weft.federation.link.BatchInterval;
 import org.dunmore.weft.federation.link.BulkReceiver;
 import org.dunmore.weft.federation.link.BulkSender;
@@ -386,6 +387,15 @@ public final class Connection {
         activateOutbound();
     }
 
+    /** Returns whether this server's gaps, on any connection, wait for the link to the peer. */
+    public boolean isLinkBusy() {
+        return owner.getLinkSchedulers().isSending(peer.getLinkName());
+    }
+
+    public BackgroundQueue getBackgroundQueue() {
+        return sender.getBackgroundQueue();
+    }
+
     public boolean isChunking() {
         return sender.isChunking();
     }
@@ -590,6 +600,16 @@ public final class Connection {
         @Override
         public boolean isPeerSiteSmaller() {
             return 2 * owner.getSiteSize(peer) < owner.getOwnSiteSize();
+        }
+
+        @Override
+        public boolean isOwnSiteSmaller() {
+            return 2 * owner.getOwnSiteSize() < owner.getSiteSize(peer);
+        }
+
+        @Override
+        public void setGrantedBytes(int byteCount) {
+            scheduler.emitEffect(new Effect.GrantBytes(id, byteCount));
         }
 
         @Override

@@ -25,6 +25,7 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.link.BackgroundQueue;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -51,8 +52,8 @@ final class TransactionBackup {
     /** Half of what a holder keeps, so that these older tags displace none of the newest there. */
     private static final int MAX_BACKLOG_TAGS = 4096;
 
-    /** The backlog takes 4 kbit/s, and only of a link that is not busy. */
-    private static final int BACKLOG_TAGS_PER_RETRY = 32;
+    /** The backlog takes at most 4 kbit/s, since other servers of the site may be sending gaps. */
+    private static final int BACKLOG_TAGS_PER_FRAME = 32;
 
     private static final int NEAR_HOLDER_COUNT = 2;
     private static final long RETRY_MILLIS = 1000;
@@ -98,7 +99,7 @@ final class TransactionBackup {
         this.context = context;
         archive = new TagArchive(context.store());
         retryAlarm = new Alarm(context.scheduler(), this::sendWaitingTags);
-        backlogAlarm = new Alarm(context.scheduler(), this::sendBacklogTags);
+        backlogAlarm = new Alarm(context.scheduler(), this::queueBacklogFrame);
         pruneAlarm = new Alarm(context.scheduler(), this::pruneRows);
         context.rooms().addTypeListener(EventTypes.MEMBER, (room, _) -> retryTags(room));
         // Ed25519 is deterministic, so the secret survives with the key file.
@@ -216,30 +217,37 @@ final class TransactionBackup {
         moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
     }
 
-    /** Sends the newest first, since clients retry those. Pauses while no tag has a holder. */
-    private void sendBacklogTags() {
+    /** Queues a frame for the holder of the newest tag, since clients retry those. Pauses while no tag has a holder. */
+    private void queueBacklogFrame() {
+        backlogTags.reversed().stream()
+                .map(Tag::room)
+                .distinct()
+                .flatMap(room -> selectHolders(room).stream())
+                .findFirst()
+                .ifPresent(holder -> {
+                    BackgroundQueue queue = holder.getBackgroundQueue();
+                    if (!queue.hasWork()
+                            && !holder.isOverdue()
+                            && !budget.isHalfEmpty(context.scheduler().getNow())) {
+                        queue.addSender(
+                                BACKLOG_TAGS_PER_FRAME * TransactionTags.TAG_BYTES, () -> sendBacklogTags(holder));
+                    }
+                    scheduleBacklog();
+                });
+    }
+
+    private void sendBacklogTags(Connection holder) {
         Map<Room, List<Connection>> holders = new HashMap<>();
         List<Tag> tags = new ArrayList<>();
-        int maxCount = budget.isHalfEmpty(context.scheduler().getNow()) ? 0 : BACKLOG_TAGS_PER_RETRY;
         Iterator<Tag> iterator = backlogTags.descendingIterator();
-        while (iterator.hasNext() && tags.size() < maxCount) {
+        while (iterator.hasNext() && tags.size() < BACKLOG_TAGS_PER_FRAME) {
             Tag tag = iterator.next();
-            List<Connection> targets = holders.computeIfAbsent(tag.room, this::selectHolders);
-            if (!targets.isEmpty() && targets.stream().noneMatch(TransactionBackup::isBusy)) {
+            if (holders.computeIfAbsent(tag.room, this::selectHolders).contains(holder)) {
                 tags.add(tag);
                 iterator.remove();
             }
         }
         sendTags(tags, holders);
-        if (maxCount == 0 || holders.values().stream().anyMatch(targets -> !targets.isEmpty())) {
-            scheduleBacklog();
-        }
-    }
-
-    private static boolean isBusy(Connection connection) {
-        return connection.isChunking()
-                || connection.isOverdue()
-                || connection.getPeer().isPathSaturated();
     }
 
     private void sendTags(List<Tag> tags, Map<Room, List<Connection>> holders) {
@@ -253,7 +261,7 @@ final class TransactionBackup {
                 ArrayDeque<SentTag> sent = sentTags.computeIfAbsent(target, _ -> new ArrayDeque<>());
                 releaseSentTags(target, sent);
                 pruneAlarm.wakeAfter(PRUNE_INTERVAL_MILLIS);
-                sent.add(new SentTag(tag, now));
+                sent.add(new SentTag(tag, now + target.getBatchIntervalMillis()));
             }
         }
         budget.spendTokens(now, tags.size());

@@ -324,9 +324,7 @@ final class Replica {
     }
 
     private void finishWrite(LogMessage.Write write, long revision) {
-        channel.finishRequest(write.updates().stream()
-                .mapToInt(update -> update.sealed().length)
-                .sum());
+        channel.finishRequest(RequestChannel.countBytes(write));
         getReconciler(ownLogId).finishWrite(write, revision);
         listedRevisions.put(ownLogId, revision);
         if (revision == write.newRevision()) {

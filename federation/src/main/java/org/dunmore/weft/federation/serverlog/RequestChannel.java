@@ -55,8 +55,28 @@ final class RequestChannel {
         requestBudget.spendTokens(sentMillis, 1);
         connection.markUsed();
         Runnable sender = () -> connection.sendMessage(new Message.ServerLog(next));
-        if (next instanceof LogMessage.Write) {
-            scheduler.runAfterSync(sender);
+        if (next instanceof LogMessage.Write write) {
+            int byteCount = countBytes(write);
+            scheduler.runAfterSync(isBulk(byteCount) ? () -> sendInBackground(connection, byteCount, sender) : sender);
+        } else {
+            sender.run();
+        }
+    }
+
+    static int countBytes(LogMessage.Write write) {
+        return write.updates().stream()
+                .mapToInt(update -> update.sealed().length)
+                .sum();
+    }
+
+    private boolean isBulk(int byteCount) {
+        return 2 * byteCount >= batchBytes;
+    }
+
+    /** A write cannot be divided among grants, so it takes one only to yield to gaps. Its wait shrinks the next batches. */
+    private static void sendInBackground(Connection connection, int byteCount, Runnable sender) {
+        if (connection.isOpen() && connection.isLinkBusy()) {
+            connection.getBackgroundQueue().addSender(byteCount, sender);
         } else {
             sender.run();
         }
@@ -65,7 +85,7 @@ final class RequestChannel {
     /** Ends the outstanding request, which with its response has carried records of {@code transferredBytes}. */
     void finishRequest(int transferredBytes) {
         request = null;
-        if (2 * transferredBytes >= batchBytes) {
+        if (isBulk(transferredBytes)) {
             long transferMillis = Math.max(1, scheduler.getNow() - sentMillis - peer.getMinRoundTripMillis());
             batchBytes = Math.clamp(
                     transferredBytes * TARGET_TRANSFER_MILLIS / transferMillis,

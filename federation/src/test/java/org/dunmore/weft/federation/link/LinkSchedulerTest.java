@@ -2,18 +2,15 @@ package org.dunmore.weft.federation.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
-import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The initial window has four grants. */
-class LinkSchedulerTest implements TimeSource {
-    private long now;
-    private final Scheduler scheduler = new Scheduler(this, new SplittableRandom(1));
-    private final LinkScheduler link = new LinkScheduler(scheduler, Integer.MAX_VALUE);
+class LinkSchedulerTest {
+    private final ManualClock clock = new ManualClock();
+    private final LinkScheduler link = new LinkScheduler(clock.scheduler, Integer.MAX_VALUE);
     private final StringBuilder grantedNames = new StringBuilder();
 
     /** A flow whose grants are never delivered. */
@@ -21,6 +18,7 @@ class LinkSchedulerTest implements TimeSource {
         private final char name;
         private final int priority;
         private int grantedBytes;
+        private long oldestGrantMillis = Scheduler.NEVER;
 
         SilentFlow(char name, int priority) {
             this.name = name;
@@ -34,12 +32,17 @@ class LinkSchedulerTest implements TimeSource {
 
         @Override
         public int getDemandBytes() {
-            return priority - grantedBytes;
+            return OutboundWork.getRemainingBytes(priority) - grantedBytes;
         }
 
         @Override
         public long getUndeliveredBytes() {
             return grantedBytes;
+        }
+
+        @Override
+        public long getOldestGrantMillis() {
+            return oldestGrantMillis;
         }
 
         @Override
@@ -54,6 +57,7 @@ class LinkSchedulerTest implements TimeSource {
             a short gap goes first                | 900000    | 4000   | baaa
             a long gap keeps every fourth grant   | 900000    | 100000 | bbba
             equal gaps alternate                  | 900000    | 900000 | abab
+            background work waits for every gap   | 1073800000 | 900000 | bbbb
             """)
     void grantsFollowThePriorities(String name, int firstPriority, int secondPriority, String expectedNames) {
         link.requestGrants(new SilentFlow('x', 13_800));
@@ -61,36 +65,28 @@ class LinkSchedulerTest implements TimeSource {
         link.requestGrants(new SilentFlow('b', secondPriority));
         assertThat(grantedNames).hasToString("xxxx");
 
-        runUntil(4000);
+        clock.runUntil(4000);
 
         assertThat(grantedNames).as(name).hasToString("xxxx" + expectedNames);
     }
 
     @Test
+    void flowWithALateGrantYieldsToALongerGap() {
+        SilentFlow lateFlow = new SilentFlow('x', 100_000);
+        link.requestGrants(lateFlow);
+        lateFlow.oldestGrantMillis = 0;
+        link.requestGrants(new SilentFlow('a', 900_000));
+        clock.runUntil(4000);
+        assertThat(grantedNames).hasToString("xxxxaaaa");
+    }
+
+    @Test
     void silentPeerHoldsThreeWindowsAndBlocksNoOtherFlow() {
         link.requestGrants(new SilentFlow('x', 100_000));
-        runUntil(60_000);
+        clock.runUntil(60_000);
 
         link.requestGrants(new SilentFlow('a', 900_000));
 
         assertThat(grantedNames).hasToString("x".repeat(10) + "aaaa");
-    }
-
-    @Override
-    public long getMonotonicMillis() {
-        return now;
-    }
-
-    @Override
-    public long getWallMillis() {
-        return now;
-    }
-
-    private void runUntil(long endMillis) {
-        while (scheduler.getNextDueMillis() <= endMillis) {
-            now = scheduler.getNextDueMillis();
-            scheduler.runDueTimers();
-        }
-        now = endMillis;
     }
 }

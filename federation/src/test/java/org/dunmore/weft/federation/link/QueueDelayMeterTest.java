@@ -41,6 +41,14 @@ class QueueDelayMeterTest {
         assertThat(measureExchange(stepMillis, 50, 50).outboundMillis()).isEqualTo(expectedOutboundMillis);
     }
 
+    @ParameterizedTest
+    @CsvSource({"320, 4, true, 28", "320, 4, false, 324", "130, 130, true, 260", "700, 0, true, 700"})
+    void burstIsTimedFromItsEarlierGrant(int firstMillis, int addedMillis, boolean followsGrant, int expectedMillis) {
+        measureExchange(0, firstMillis, 0);
+        assertThat(measureExchange(0, firstMillis + addedMillis, 0).estimateBurstMillis(false, followsGrant))
+                .isEqualTo(expectedMillis);
+    }
+
     private QueueDelayMeter.Delays measureExchange(int clockOffsetMillis, int outboundMillis, int inboundMillis) {
         return meter.measureExchange(
                 0, clockOffsetMillis + 300 + outboundMillis, 600L + outboundMillis + inboundMillis, 600);

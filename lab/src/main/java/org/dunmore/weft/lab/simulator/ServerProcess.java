@@ -317,6 +317,7 @@ public final class ServerProcess implements TimeSource {
                     connection.writeFrame(frame);
                     unflushedConnections.add(connection);
                 });
+            case Effect.GrantBytes _ -> {}
             case Effect.SetReading(long id, boolean enabled) ->
                 applyToConnection(id, connection -> connection.setReading(enabled));
             case Effect.RefuseInput(long id) -> applyToConnection(id, SimulatedConnection::refuseInput);

@@ -88,6 +88,10 @@ final class Pacer {
         }
     }
 
+    void recordGrant(int byteCount) {
+        policy.recordGrant(byteCount);
+    }
+
     void recordWritten(int frameBytes) {
         sampleBytes += frameBytes;
         scheduleRateUpdate();

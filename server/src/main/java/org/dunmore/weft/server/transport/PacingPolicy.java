@@ -40,6 +40,7 @@ final class PacingPolicy {
     private long burstStartMicros;
     private long bulkStartMicros;
     private int burstBytes;
+    private int grantedBytes;
     private long probeStartMicros;
     private long probeStartOffset;
 
@@ -81,9 +82,18 @@ final class PacingPolicy {
         return measuredRate < statedRate;
     }
 
+    /** The frames that start within the next {@code byteCount} bytes start no probe: the link's scheduler has sized them. */
+    void recordGrant(int byteCount) {
+        grantedBytes = byteCount;
+    }
+
     /** Returns whether the frame completes the first burst. The caller then calls {@link #startProbe}. */
     boolean recordFrame(int frameBytes, long nowMicros) {
         if (phase != Phase.AWAITING_BURST) {
+            return false;
+        }
+        if (grantedBytes > 0) {
+            grantedBytes -= frameBytes;
             return false;
         }
         if (burstBytes == 0 || nowMicros - burstStartMicros > MAX_BURST_MICROS) {

@@ -107,6 +107,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
         requireNonNull(pacer).scheduleWrite(frame);
     }
 
+    void recordGrant(int byteCount) {
+        requireNonNull(pacer).recordGrant(byteCount);
+    }
+
     @Override
     public void queueFrame(byte[] frame) {
         unflushedFrames.add(frame);

@@ -140,6 +140,8 @@ public final class ProtocolDriver {
                     connection.writeFrame(frame);
                     unflushedConnections.add(connection);
                 });
+            case Effect.GrantBytes(long id, int byteCount) ->
+                applyToConnection(id, connection -> connection.recordGrant(byteCount));
             case Effect.SetReading(long id, boolean enabled) ->
                 applyToConnection(
                         id, connection -> connection.getChannel().config().setAutoRead(enabled));

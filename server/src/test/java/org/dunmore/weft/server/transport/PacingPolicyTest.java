@@ -25,6 +25,14 @@ class PacingPolicyTest {
     }
 
     @Test
+    void onlyBytesWithoutAGrantStartAProbe() {
+        policy.recordGrant(20_000);
+        assertThat(policy.recordFrame(16_000, 0)).isFalse();
+        assertThat(policy.recordFrame(8000, 0)).isFalse();
+        assertThat(policy.recordFrame(8000, 0)).isTrue();
+    }
+
+    @Test
     void fastLinkStartsAtTheRateOfItsQueueDelayAndFollowsDeliveries() {
         startProbe();
         policy.recordInfo(createInfo(0, 8000, 4000, 0), 615_000);
