@@ -9,6 +9,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.HistoryOrder;
 import org.dunmore.weft.core.view.ViewRegistry;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.client.fixture.BenchmarkServer;
 
 /** Measures indexing and paging of the history order. The argument is the number of events before the cases. */
@@ -24,6 +25,8 @@ public final class OrderBenchmark {
 
     private OrderBenchmark(BenchmarkServer bench) {
         this.bench = bench;
+        // Outside a catch-up, the server would index the events before the benchmark does.
+        bench.server.catchUpState = RoomGateway.CatchUpState.RECEIVING;
         room = bench.callOnLoop(() -> bench.server.getRoom(bench.roomId));
     }
 
