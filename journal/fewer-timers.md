@@ -2,7 +2,7 @@
 
 ## Problem
 
-`peer` and `fanout` had 110 constants named `*_MILLIS` at 1b6777a5, and `peer` and `live` later 115. The goal was 55. There are now 90.
+`peer` and `fanout` had 110 constants named `*_MILLIS` at 1b6777a5, and `peer` and `live` later 115. The goal was 55. There are now 91.
 
 | Removed | Count | Replaced by |
 |---|---|---|
@@ -10,7 +10,7 @@
 | The retry and seed intervals of directory links | 4 | The planner's budget, and the links' handshake budget |
 | Four waits of a bridge, its turn, and the wait for a candidate | 6 | Multiples of the path's period |
 | The starvation timeout of urgent retries | 1 | A weight |
-| 15 s without further lazy links | 1 | None while a gap arrives |
+| **Failed:** 15 s without further lazy links | 0 | None while a gap arrives. Simulated `hostile-satellite` then took 98, 29 and 18 s on three seeds. With the limit restored it takes 19, 20 and 18 s, against 18, 15 and 15 s before all these changes |
 | A gap's hold on its parent | 1 | The server's own state, and [silent sites](silent-sites.md) |
 | The age of a topology; the poll of a directory fetch | 2 | Updates on a change |
 | The lifetime of a peak rate | 1 | The rate belongs to its gap |

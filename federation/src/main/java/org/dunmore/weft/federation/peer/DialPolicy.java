@@ -12,6 +12,9 @@ final class DialPolicy {
     /** After the first recovery of a heal, the urgent dials have this long to connect and start their gaps. */
     private static final long RECOVERY_YIELD_MILLIS = 3000;
 
+    /** Further lazy links to other sites wait at most this long for a gap, which a hostile member can prolong. */
+    private static final long MAX_GAP_YIELD_MILLIS = 15_000;
+
     /** Ends before TCP's fourth SYN at 7 s, which could not be answered in time. */
     private static final long HEAL_RETRY_TIMEOUT_MILLIS = 6900;
 
@@ -111,9 +114,9 @@ final class DialPolicy {
             return uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS + ConnectionPlanner.LEASE_MILLIS;
         }
         boolean yieldsToGap = priority == DialPriority.LAZY && (peer.isShared() || peer.isOverWan());
-        return Math.max(
-                uplink.getHealStartMillis() + RECOVERY_YIELD_MILLIS,
-                yieldsToGap ? uplink.getGapEndMillis() : Scheduler.DISTANT_PAST);
+        long gapEndMillis = yieldsToGap ? uplink.getGapEndMillis() : Scheduler.DISTANT_PAST;
+        return uplink.getHealStartMillis()
+                + Math.clamp(gapEndMillis - uplink.getHealStartMillis(), RECOVERY_YIELD_MILLIS, MAX_GAP_YIELD_MILLIS);
     }
 
     /**

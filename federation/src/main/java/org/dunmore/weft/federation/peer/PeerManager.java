@@ -266,6 +266,16 @@ public final class PeerManager {
         return uplink.isHealing(scheduler.getNow());
     }
 
+    /** Returns whether gaps have lately filled the link of any direct connection over a WAN. */
+    public boolean hasFullLink() {
+        return connections.values().stream()
+                .filter(connection -> connection.getPeer().isOverWan()
+                        && !connection.getPeer().isRelayed())
+                .anyMatch(connection -> connection.getBatchIntervalMillis() > 0
+                        || Double.isFinite(linkSchedulers.getBytesPerSecond(
+                                connection.getPeer().getLinkName())));
+    }
+
     /** Returns whether part of a large gap has lately arrived in any room. */
     public boolean isReceivingGap() {
         return uplink.isReceivingGap(scheduler.getNow());

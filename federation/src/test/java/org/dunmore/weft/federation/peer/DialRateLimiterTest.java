@@ -192,12 +192,14 @@ class DialRateLimiterTest implements TimeSource, ConnectionPlanner.Listener {
             planner.requestConnection(peers.get(2), DialPriority.FIRST_LAZY);
         };
 
-        assertThat(collectDials(40_000, () -> {
-                    lastBulkMillis = now;
-                    requests.run();
-                }))
+        Runnable requestsBesideAGap = () -> {
+            lastBulkMillis = now;
+            requests.run();
+        };
+        assertThat(collectDials(14_000, requestsBesideAGap))
                 .hasSameElementsAs(peers.get(2).getAddresses());
-        assertThat(collectDials(15_000, requests)).containsAll(peers.get(1).getAddresses());
+        assertThat(collectDials(5000, requestsBesideAGap))
+                .containsAll(peers.get(1).getAddresses());
     }
 
     @ParameterizedTest
