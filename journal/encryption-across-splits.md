@@ -72,4 +72,4 @@ Of 300 seeds, 2 kept a queue forever: the origin's disk was full when the receip
 | Keys stopped when their sender left | Both ends stay members | Former members count |
 | On a chain of four sites, each key arrived 3 s after its event | A wait of 3 s at each site is harmless | No wait for an unreachable destination: key and event both take 3 s. The first key after the cut still takes 30 s. The heal above then took 80 s with 1.9 copies, in one run that also had other changes |
 
-Open: if a wiped origin's payload reached no replica, the receipt for its next payload deletes the forwarded copy. Deleting only along predecessors would keep it, but each holder would then resend its whole backlog.
+The losses that these tests left open are in [keys-after-data-loss.md](keys-after-data-loss.md).

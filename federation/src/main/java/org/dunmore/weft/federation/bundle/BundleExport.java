@@ -59,7 +59,7 @@ public final class BundleExport {
         serverName = recipient.name();
         cipher = BundleCipher.createForWriting(recipient.key());
         pullParts = new ArrayDeque<>(bundles.pulls.listBundleParts(serverName));
-        mailbox = bundles.mailbox.get().startExport(serverName);
+        mailbox = bundles.mailbox.get().startExport(recipient);
         unexaminedRooms = new ArrayDeque<>(bundles.replicator.getReplicas());
         records.add(BundleRecord.createWriterRecord(bundles.context.identity(), cipher));
         Long ownLossId = bundles.recovery.findLossId();

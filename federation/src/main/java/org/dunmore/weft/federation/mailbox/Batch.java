@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param position increases within the queue. A payload gets a new one whenever the origin rebuilds its queue
  * @param previousPosition that of the batch which the destination must apply first, or 0 if all earlier ones are acknowledged
  * @param payloadId never changes, so that the destination applies a payload once
+ * @param acknowledgedPosition that of the origin's last receipt, or 0. A destination that lacks it has lost data
+ * @param generationSum the sum of the generations of both ends' keys. The batch is unusable once that sum is higher
  */
-record Batch(QueueId queueId, long position, long previousPosition, long payloadId) {
+record Batch(QueueId queueId, long position, long previousPosition, long payloadId, long acknowledgedPosition, long generationSum) {
     /** Leaves space above any position that a peer names. */
     static final long MAX_POSITION = Long.MAX_VALUE - (Long.MAX_VALUE >> 4);
 
@@ -27,7 +29,9 @@ record Batch(QueueId queueId, long position, long previousPosition, long payload
         return readHeader(Signatures.openFields(signedBytes));
     }
 
-    byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload) {
+    Series getSeries() { return Series.fromPosition(queueId, position); }
+
+byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload) {
         ByteWriter fields = writeHeader();
         byte[] header = fields.toByteArray();
         byte[] seed = Sha256.hash(new ByteWriter()
@@ -59,7 +63,11 @@ record Batch(QueueId queueId, long position, long previousPosition, long payload
     }
 
     private static Batch readHeader(ByteReader reader) {
-        return new Batch(QueueId.read(reader), readPosition(reader), readPosition(reader), readPosition(reader));
+        Batch batch = new Batch(QueueId.read(reader), readPosition(reader), readPosition(reader), readPosition(reader), readPosition(reader), reader.readVarlong());
+if (batch.previousPosition >= batch.position) {
+throw new MalformedDataException("position " + batch.position + " does not exceed its predecessor " + batch.previousPosition);
+}
+return batch;
     }
 
     static long readPosition(ByteReader reader) {
@@ -74,6 +82,6 @@ record Batch(QueueId queueId, long position, long previousPosition, long payload
         return queueId.write(new ByteWriter())
                 .writeVarint(position)
                 .writeVarint(previousPosition)
-                .writeVarint(payloadId);
+                .writeVarint(payloadId).writeVarint(acknowledgedPosition).writeVarint(generationSum);
     }
 }

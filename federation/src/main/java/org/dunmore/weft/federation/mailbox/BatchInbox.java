@@ -10,7 +10,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 
 /** Applies the batches for this server: each after its predecessor, and each payload once. */
 final class BatchInbox {
-    /** The numbers of an origin that are kept. They cover the payloads that it retains, and their positions. */
+    /** The payload IDs of an origin that are kept. They cover the payloads that it retains. */
     private static final int MAX_NUMBERS_PER_ORIGIN = 32_768;
 
     private static final int EVICTED_NUMBER_COUNT = 1024;
@@ -31,10 +31,7 @@ final class BatchInbox {
     /** Takes a batch whose signature is verified. */
     BatchOutcome applyBatch(Batch batch, byte[] signedBytes) {
         String origin = batch.queueId().origin();
-        if (hasNumber(origin, batch.position())) {
-            return BatchOutcome.DUPLICATE;
-        }
-        if (batch.previousPosition() != 0 && !hasNumber(origin, batch.previousPosition())) {
+        if (!BatchReceipt.isAcknowledged(store, batch.queueId(), batch.position()) && !BatchReceipt.isAcknowledged(store, batch.queueId(), batch.previousPosition())) {
             return BatchOutcome.UNUSABLE;
         }
         boolean isNew = !hasNumber(origin, batch.payloadId());
@@ -52,12 +49,12 @@ final class BatchInbox {
             budget.spendTokens(now, Payloads.applyPayload(context, origin, payload));
             addNumber(origin, batch.payloadId());
         }
-        addNumber(origin, batch.position());
+        
         BatchReceipt.signReceipt(context.signatures(), batch).storeIfHighest(store);
         return isNew ? BatchOutcome.NEW : BatchOutcome.DUPLICATE;
     }
 
-    /** Returns whether a batch with {@code number} as its position or its payload's ID is applied. */
+    /** Returns whether the payload with the ID {@code number} is applied. */
     boolean hasNumber(String origin, long number) {
         return store.get(createKey(origin, number)) != null;
     }

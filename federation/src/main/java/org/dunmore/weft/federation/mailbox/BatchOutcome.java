@@ -7,7 +7,8 @@ enum BatchOutcome {
     NEW(BatchResult.STORED),
     DUPLICATE(BatchResult.STORED),
     UNUSABLE(BatchResult.UNUSABLE),
-    DEFERRED(BatchResult.RETRY);
+    DEFERRED(BatchResult.RETRY),
+AFTER_LOSS(BatchResult.REPEAT);
 
     final BatchResult result;
 

@@ -30,7 +30,7 @@ final class BatchReceiver {
 
     /** Shows the peer its own last receipt, by which it detects a rollback of its disk. */
     void handleHello(Connection connection) {
-        BatchReceipt receipt = BatchReceipt.findReceipt(
+        BatchReceipt receipt = BatchReceipt.findLastReceipt(
                 context.getStore(),
                 new QueueId(context.getServerName(), connection.getPeer().getName()));
         if (receipt != null) {
@@ -38,39 +38,46 @@ final class BatchReceiver {
         }
     }
 
-    void handleOffer(Connection connection, QueueId queueId) {
-        sendStatus(connection, queueId, acceptsBatches(queueId) ? BatchResult.STORED : BatchResult.RETRY, 0);
-    }
+    void handleOffer(Connection connection, MailboxMessage.QueueOffer offer) {
+Series series = Series.fromPosition(offer.queueId(), offer.position());
+sendStatus(connection, series, acceptsBatches(series) ? BatchResult.STORED : BatchResult.RETRY, 0);
+}
 
     /** Returns whether the batch was new. */
     boolean handleBatch(Connection connection, byte[] signedBytes) {
         Batch batch = Batch.parseHeader(signedBytes);
-        BatchOutcome outcome = storeBatch(signedBytes);
-        context.getScheduler().runAfterSync(() -> {
+        BatchOutcome outcome = storeBatch(signedBytes, connection);
+context.getScheduler().runAfterSync(() -> {
+
             boolean isApplied = outcome.result == BatchResult.STORED
                     && isLocal(batch.queueId().destination());
             if (isApplied) {
                 connection.sendMessage(
                         BatchReceipt.signReceipt(context.signatures(), batch).toMessage());
             }
-            sendStatus(connection, batch.queueId(), outcome.result, batch.position() + (isApplied ? 1 : 0));
+            sendStatus(connection, batch.getSeries(), outcome.result, batch.position() + (isApplied ? 1 : 0));
         });
         return outcome == BatchOutcome.NEW;
     }
 
-    BatchOutcome storeBatch(byte[] signedBytes) {
+    /** {@code source} is null for a bundle. */
+BatchOutcome storeBatch(byte[] signedBytes, @Nullable Connection source) {
         Batch batch = Batch.parseHeader(signedBytes);
         QueueId queueId = batch.queueId();
-        if (!acceptsBatches(queueId)) {
+        if (!acceptsBatches(batch.getSeries())) {
             return BatchOutcome.DEFERRED;
         }
         if (isLocal(queueId.origin())
                 || !context.signatures().isSignedBy(queueId.origin(), Signatures.Domain.BATCH, signedBytes)) {
             return BatchOutcome.UNUSABLE;
         }
-        return isLocal(queueId.destination())
-                ? inbox.applyBatch(batch, signedBytes)
-                : forwardedQueues.addBatch(batch, signedBytes);
+        if (!isLocal(queueId.destination())) { return forwardedQueues.addBatch(batch, signedBytes, source); }
+if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, batch.acknowledgedPosition())) {
+publisher.reportLostBatches();
+// A connected origin repeats the lost payloads first. Any other may take days, so its batch does not wait.
+if (isOrigin(source, queueId)) { return BatchOutcome.AFTER_LOSS; }
+}
+return inbox.applyBatch(batch, signedBytes);
     }
 
     /** Returns whether the receipt acknowledged any batch. {@code source} is null for a bundle. */
@@ -82,53 +89,59 @@ final class BatchReceiver {
             return false;
         }
         if (isLocal(queueId.destination())) {
-            if (receipt.position() > BatchReceipt.getAcknowledgedPosition(context.getStore(), queueId)) {
-                publisher.reportLostBatches();
-            }
+            if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, receipt.position())) {
+publisher.reportLostBatches();
+if (!isOrigin(source, queueId)) { receipt.storeIfHighest(context.getStore()); }
+}
             return false;
         }
         if (!isLocal(queueId.origin())) {
             return forwardedQueues.applyReceipt(receipt, source);
         }
         OutboundQueue queue = outboundQueues.findQueue(queueId.destination());
-        receipt.storeIfHighest(context.getStore());
-        return queue != null && queue.applyReceipt(receipt.position());
+        return queue != null && queue.applyReceipt(receipt);
     }
 
     void handleStatus(Connection connection, MailboxMessage.QueueStatus status) {
         QueueId queueId = status.queueId();
-        BatchQueue queue = isLocal(queueId.origin())
-                ? outboundQueues.findQueue(queueId.destination())
-                : forwardedQueues.findQueue(queueId);
+        OutboundQueue ownQueue = isLocal(queueId.origin()) ? outboundQueues.findQueue(queueId.destination()) : null;
+if (ownQueue != null && status.result() == BatchResult.REPEAT && connection.getPeer().getName().equals(queueId.destination())) {
+ownQueue.handleLoss(status.position());
+}
+BatchQueue queue = ownQueue != null ? ownQueue : forwardedQueues.findQueue(Series.fromPosition(queueId, status.position()));
         if (queue != null) {
             queue.handleStatus(connection, status);
         }
     }
 
-    /** Also sends the queue's stored receipt if it has at least {@code minReceiptPosition}. */
-    private void sendStatus(Connection connection, QueueId queueId, BatchResult result, long minReceiptPosition) {
-        BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), queueId);
+    /** Also sends the stored receipt of {@code series} if it has at least {@code minReceiptPosition}. */
+    private void sendStatus(Connection connection, Series series, BatchResult result, long minReceiptPosition) {
+QueueId queueId = series.queueId();
+BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), series);
         if (receipt != null && receipt.position() >= minReceiptPosition) {
             connection.sendMessage(receipt.toMessage());
         }
-        BatchQueue queue = forwardedQueues.findQueue(queueId);
+        BatchQueue queue = forwardedQueues.findQueue(series);
         if (queue != null) {
             // Receipts return over the queue's links.
             var _ = queue.openLink(connection);
         }
-        long heldPosition = isLocal(queueId.destination()) ? 0 : forwardedQueues.getHeldPosition(queueId);
-        connection.sendMessage(new Message.Mailbox(new MailboxMessage.QueueStatus(queueId, result, heldPosition)));
+        long heldPosition = isLocal(queueId.destination()) ? 0 : forwardedQueues.getHeldPosition(series);
+        connection.sendMessage(new Message.Mailbox(new MailboxMessage.QueueStatus(queueId, series.startPosition(), result, heldPosition)));
     }
 
-    private boolean acceptsBatches(QueueId queueId) {
+    private boolean acceptsBatches(Series series) {
+QueueId queueId = series.queueId();
         return context.isStorageAvailable()
                 && context.peers().findPeer(queueId.origin()) != null
                 && (isLocal(queueId.destination())
                         ? context.serverLog().areRowsReady()
-                        : forwardedQueues.hasSpace(queueId));
+                        : forwardedQueues.hasSpace(series));
     }
 
     private boolean isLocal(String serverName) {
         return serverName.equals(context.getServerName());
     }
+
+private static boolean isOrigin(@Nullable Connection source, QueueId queueId) { return source != null && source.getPeer().getName().equals(queueId.origin()); }
 }

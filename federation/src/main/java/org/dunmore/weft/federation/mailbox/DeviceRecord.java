@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.dunmore.weft.core.codec.ByteReader;
@@ -14,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A server's signed statement of one user's public keys. A higher version replaces a lower one.
  *
- * @param subject a user ID; or a server name, in the empty record whose version that server raises after each data loss
+ * @param subject a user ID, with {@link #PATCH_PREFIX} in a patch; or a server name, in the empty record whose version that server raises after each data loss
  * @param version the generation of the signing key, followed by {@link #COUNTER_BITS} bits of a counter
  */
 record DeviceRecord(String subject, long version, byte[] signedBytes) {
-    private static final int COUNTER_BITS = 44;
+    /** A patch has only the keys that a possibly outdated disk has changed. It applies to a record of a lower version. */
+static final String PATCH_PREFIX = "+";
+
+private static final int COUNTER_BITS = 44;
 
     /** Steps are random, so that a restored disk is unlikely to repeat a version with another body. */
     private static final int MAX_VERSION_STEP = 4096;
@@ -50,12 +54,17 @@ record DeviceRecord(String subject, long version, byte[] signedBytes) {
         return ByteReader.getLong(Sha256.hash(subject.getBytes(UTF_8)), 0) >>> (Long.SIZE - IdRange.ID_BITS);
     }
 
-    boolean isOfUser() {
-        return Identifiers.isUserId(subject);
-    }
+    /** Returns the IDs of the record and the patch of {@code owner}. */
+static Stream<Long> streamIds(String owner) { return Stream.of(computeId(owner), computeId(PATCH_PREFIX + owner)); }
+
+boolean isOfUser() {
+        return Identifiers.isUserId(getOwner()); }
+
+/** Returns the user ID or the server name. */
+String getOwner() { return subject.startsWith(PATCH_PREFIX) ? subject.substring(PATCH_PREFIX.length()) : subject; }
 
     String getOrigin() {
-        return isOfUser() ? Identifiers.getServerName(subject) : subject;
+        return isOfUser() ? Identifiers.getServerName(getOwner()) : subject;
     }
 
     boolean hasGeneration(@Nullable ServerCertificate certificate) {

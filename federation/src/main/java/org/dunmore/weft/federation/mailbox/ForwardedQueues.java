@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -14,20 +15,22 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
 
-/** The batches of other origins that this server stores and forwards. They are copies, so it may refuse or delete any. */
+/** The batches of other origins that this server stores and forwards, in one queue for each series. They are copies, so it may refuse or delete any. */
 final class ForwardedQueues {
     private static final int MAX_BYTES_PER_ORIGIN = 32 << 20;
     private static final int MAX_BYTES = 256 << 20;
     private static final int MAX_QUEUE_COUNT = 4096;
+private static final int MAX_QUEUES_PER_ORIGIN = 512;
 
     /** A queue is deleted after this much running time without a new batch or receipt. */
     private static final long EXPIRY_MILLIS = Duration.ofDays(30).toMillis();
 
     private final MailboxContext context;
     private final KeyValueStore store;
-    private final Map<QueueId, ForwardedQueue> queues = new LinkedHashMap<>();
+    private final Map<Series, ForwardedQueue> queues = new LinkedHashMap<>();
     private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
-    private int byteCount;
+    private final Map<String, Integer> queueCountsByOrigin = new HashMap<>();
+private int byteCount;
 
     ForwardedQueues(MailboxContext context) {
         this.context = context;
@@ -35,9 +38,9 @@ final class ForwardedQueues {
     }
 
     void loadQueues() {
-        store.scanPrefix(Table.MAILBOX_FORWARDED.createKey(), (key, batch) -> {
+        store.scanPrefix(Table.MAILBOX_FORWARDED.createKey(), (_, batch) -> {
             addByteCount(
-                    queues.computeIfAbsent(BatchQueue.getQueueId(key), ForwardedQueue::new).queueId,
+                    openQueue(Batch.parseHeader(batch)).queueId,
                     MailboxContext.countBytes(batch));
             return true;
         });
@@ -48,36 +51,35 @@ final class ForwardedQueues {
     }
 
     @Nullable
-    BatchQueue findQueue(QueueId queueId) {
-        return queues.get(queueId);
-    }
+    BatchQueue findQueue(Series series) { return queues.get(series); }
 
-    /** Returns the position up to which this server holds the queue's batches or their receipt. */
-    long getHeldPosition(QueueId queueId) {
-        BatchQueue queue = findQueue(queueId);
-        return queue == null
-                ? BatchReceipt.getAcknowledgedPosition(store, queueId)
+    /** Returns the position up to which this server holds the batches of {@code series} or their receipt. */
+    long getHeldPosition(Series series) {
+BatchQueue queue = findQueue(series);
+return queue == null ? BatchReceipt.getAcknowledgedPosition(store, series)
                 : queue.findPreviousPosition(Long.MAX_VALUE);
     }
 
-    boolean hasSpace(QueueId queueId) {
+    boolean hasSpace(Series series) {
+QueueId queueId = series.queueId();
         return byteCount < MAX_BYTES
                 && byteCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_BYTES_PER_ORIGIN
-                && (queues.size() < MAX_QUEUE_COUNT || queues.containsKey(queueId))
+                && (queues.containsKey(series) || (queues.size() < MAX_QUEUE_COUNT && queueCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_QUEUES_PER_ORIGIN))
                 && context.peers().findPeer(queueId.destination()) != null;
     }
 
     /** Takes a batch whose signature is verified. */
-    BatchOutcome addBatch(Batch batch, byte[] signedBytes) {
-        long heldPosition = getHeldPosition(batch.queueId());
+    BatchOutcome addBatch(Batch batch, byte[] signedBytes, @Nullable Connection source) {
+        long heldPosition = getHeldPosition(batch.getSeries());
         if (batch.position() <= heldPosition) {
             return BatchOutcome.DUPLICATE;
         }
-        if (batch.previousPosition() > heldPosition) {
+        if (batch.previousPosition() > heldPosition && batch.getSeries().containsPosition(batch.previousPosition())) {
             return BatchOutcome.UNUSABLE;
         }
-        ForwardedQueue queue = queues.computeIfAbsent(batch.queueId(), ForwardedQueue::new);
-        store.put(queue.createKey(batch.position()), signedBytes);
+        ForwardedQueue queue = openQueue(batch);
+        if (source != null) { queue.setSource(source.getPeer()); }
+store.put(queue.createKey(batch.position()), signedBytes);
         addByteCount(batch.queueId(), MailboxContext.countBytes(signedBytes));
         queue.lastProgressMillis = context.getScheduler().getNow();
         queue.wakeQueue();
@@ -86,7 +88,7 @@ final class ForwardedQueues {
 
     /** Takes a receipt whose signature is verified, and passes it to the queue's peers. Returns whether it deleted batches. */
     boolean applyReceipt(BatchReceipt receipt, @Nullable Connection source) {
-        ForwardedQueue queue = queues.get(receipt.queueId());
+        ForwardedQueue queue = queues.get(receipt.getSeries());
         if (context.peers().findPeer(receipt.queueId().origin()) == null
                 || !receipt.storeIfHighest(store)
                 || queue == null) {
@@ -111,14 +113,19 @@ final class ForwardedQueues {
         }
     }
 
-    private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
+    private ForwardedQueue openQueue(Batch batch) {
+return queues.computeIfAbsent(batch.getSeries(), series -> {
+queueCountsByOrigin.merge(series.queueId().origin(), 1, Integer::sum);
+return new ForwardedQueue(series, batch.generationSum());
+});
+}
+
+private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
         for (byte[] key : keys) {
             addByteCount(queue.queueId, -MailboxContext.countBytes(requireNonNull(store.get(key))));
             store.delete(key);
         }
-        if (queue.isEmpty()) {
-            queues.remove(queue.queueId);
-        }
+        if (queue.isEmpty() && queues.remove(queue.series, queue)) { queueCountsByOrigin.merge(queue.queueId.origin(), -1, Integer::sum); }
     }
 
     private void addByteCount(QueueId queueId, int difference) {
@@ -127,20 +134,27 @@ final class ForwardedQueues {
     }
 
     private final class ForwardedQueue extends BatchQueue {
-        long lastProgressMillis;
+        final Series series;
+final long generationSum;
+long lastProgressMillis;
 
-        ForwardedQueue(QueueId queueId) {
-            super(ForwardedQueues.this.context, queueId, Table.MAILBOX_FORWARDED);
+ForwardedQueue(Series series, long generationSum) {
+super(ForwardedQueues.this.context, series.queueId(), Table.MAILBOX_FORWARDED, series.startPosition(), series.getEndPosition());
+this.series = series;
+this.generationSum = generationSum;
             lastProgressMillis = context.getScheduler().getNow();
         }
 
         @Override
-        byte @Nullable [] readBatch(long position) {
+        byte @Nullable [] readBatch(long position, @Nullable ServerCertificate recipient) {
             return store.get(createKey(position));
         }
 
         @Override
         boolean prepareQueue() {
+if (generationSum < context.signatures().sumGenerations(queueId) && context.isStorageAvailable()) {
+deleteBatches(this, listKeys(Batch.MAX_POSITION));
+}
             return true;
         }
     }

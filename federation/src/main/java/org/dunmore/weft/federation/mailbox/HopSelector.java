@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
@@ -32,6 +34,10 @@ final class HopSelector {
     private final QueueId queueId;
     private final long graceMillis;
     private long firstPosition;
+
+/** The server of another site from which the queue came. No other server of this site got it from there. */
+private @Nullable Peer remoteSource;
+
     private long lastProgressMillis;
     private long lastCongestionMillis = Scheduler.DISTANT_PAST;
 
@@ -42,7 +48,9 @@ final class HopSelector {
         graceMillis = (long) GRACE_MILLIS + context.getScheduler().drawRandom(2 * GRACE_MILLIS);
     }
 
-    /** Also requests a connection to the destination. {@code position} is that of the queue's first batch. */
+    void setSource(Peer source) { remoteSource = source.isShared() ? source : null; }
+
+/** Also requests a connection to the destination. {@code position} is that of the queue's first batch. */
     List<Connection> selectHops(long position) {
         long now = context.getScheduler().getNow();
         if (position != firstPosition) {
@@ -64,7 +72,7 @@ final class HopSelector {
         if (direct != null || !sendsDirectly) {
             return direct != null && sendsDirectly ? List.of(direct) : List.of();
         }
-        return destination.isUnreachable() || now - lastProgressMillis >= STALL_MILLIS
+        return destination.isUnreachable() || remoteSource != null || now - lastProgressMillis >= STALL_MILLIS
                 ? selectIntermediates(now)
                 : List.of();
     }
@@ -76,7 +84,7 @@ final class HopSelector {
             Connection connection = serverName.equals(queueId.origin()) ? null : peers.findConnection(serverName);
             if (connection != null && !connection.getPeer().isShared()) {
                 hops.add(connection);
-            } else if (connection != null
+            } else if (connection != null && !connection.getPeer().equals(remoteSource)
                     && getOverdueMillis(connection.getPeer(), now) >= sharedCount * FANOUT_INTERVAL_MILLIS) {
                 sharedCount++;
                 hops.add(connection);
@@ -92,12 +100,9 @@ final class HopSelector {
                 && (peer.isPathSaturated() || peer.hasQueuedSince(now - STALL_MILLIS))) {
             lastCongestionMillis = now;
         }
-        return now
-                - Math.max(
-                        lastProgressMillis
-                                + (peers.getAvailability(queueId.destination()) == Availability.UNREACHABLE
-                                        ? 0
-                                        : STALL_MILLIS),
-                        Math.max(peer.getRecoveredMillis(), lastCongestionMillis) + graceMillis);
+        Peer destination = requireNonNull(peers.findPeer(queueId.destination()));
+// A dial that has failed since the heal shows that the heal has not reconnected the destination.
+long healMillis = destination.isUnreachable() && destination.getLastFailedAttemptMillis() > peer.getRecoveredMillis() ? Scheduler.DISTANT_PAST : peer.getRecoveredMillis();
+return now - Math.max(lastProgressMillis + (destination.isUnreachable() || remoteSource != null ? 0 : STALL_MILLIS), Math.max(healMillis, lastCongestionMillis) + graceMillis);
     }
 }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -79,12 +80,18 @@ public final class Mailbox implements MailboxGateway {
 
     @Override
     public boolean hasRecord(String userId) {
-        return context.records().getVersion(DeviceRecord.computeId(userId)) != 0;
+        return context.records().getLastVersion(userId) != 0;
     }
 
     @Override
     public byte @Nullable [] findRecordBody(String userId) {
-        DeviceRecord record = context.records().findRecord(userId);
+        return readBody(context.records().findRecord(userId));
+}
+
+@Override
+public byte @Nullable [] findPatchBody(String userId) { return readBody(context.records().findPatch(userId)); }
+
+private static byte @Nullable [] readBody(@Nullable DeviceRecord record) {
         try {
             return record == null ? null : record.readBody();
         } catch (MalformedDataException _) {
@@ -95,7 +102,7 @@ public final class Mailbox implements MailboxGateway {
     @Override
     public CompletableFuture<MailboxGateway.Availability> fetchRecords(String serverName, Collection<String> userIds) {
         return requests.fetchRecords(
-                serverName, userIds.stream().map(DeviceRecord::computeId).toList());
+                serverName, userIds.stream().flatMap(DeviceRecord::streamIds).toList());
     }
 
     @Override
@@ -104,8 +111,8 @@ public final class Mailbox implements MailboxGateway {
     }
 
     @Override
-    public boolean hasQuota(String senderId, String destination) {
-        return outboundQueues.hasQuota(senderId, destination);
+    public boolean ensureQuota(String senderId, String destination) {
+        return outboundQueues.ensureQuota(senderId, destination);
     }
 
     @Override
@@ -124,14 +131,14 @@ public final class Mailbox implements MailboxGateway {
         return inbox.hasNumber(origin, payloadId);
     }
 
-    public MailboxExport startExport(String recipient) {
+    public MailboxExport startExport(ServerCertificate recipient) {
         return new MailboxExport(context, responder, streamQueues(), recipient);
     }
 
     public void applyBundleMessage(MailboxMessage message) {
         switch (message) {
             case MailboxMessage.RecordList list -> importRecords(list);
-            case MailboxMessage.SignedBatch batch -> receiver.storeBatch(batch.bytes());
+            case MailboxMessage.SignedBatch batch -> receiver.storeBatch(batch.bytes(), null);
             case MailboxMessage.SignedReceipt receipt -> receiver.applyReceipt(receipt.bytes(), null);
             default -> {}
         }
@@ -186,7 +193,7 @@ public final class Mailbox implements MailboxGateway {
                 }
                 return requests.handleReply(connection, reply);
             }
-            case MailboxMessage.QueueOffer offer -> receiver.handleOffer(connection, offer.queueId());
+            case MailboxMessage.QueueOffer offer -> receiver.handleOffer(connection, offer);
             case MailboxMessage.QueueStatus status -> receiver.handleStatus(connection, status);
             case MailboxMessage.SignedBatch batch -> {
                 return receiver.handleBatch(connection, batch.bytes());
@@ -217,7 +224,7 @@ public final class Mailbox implements MailboxGateway {
         if (record.getOrigin().equals(context.getServerName())) {
             publisher.handleOwnRecord(record);
         } else if (record.isOfUser()) {
-            context.getHandler().handleRecordChange(record.subject());
+            context.getHandler().handleRecordChange(record.getOwner());
         } else {
             wakeOutboundQueue(record.subject());
         }

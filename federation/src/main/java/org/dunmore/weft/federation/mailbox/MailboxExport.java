@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -19,15 +20,20 @@ public final class MailboxExport {
     private final MailboxContext context;
     private final RecordResponder responder;
     private final String recipient;
+
+/** It can be newer than the certificate in the directory. */
+private final ServerCertificate certificate;
+
     private final Iterator<byte[]> receiptKeys;
     private final ArrayDeque<BatchQueue> queues = new ArrayDeque<>();
     private long nextRecordId;
     private long exportedPosition;
 
-    MailboxExport(MailboxContext context, RecordResponder responder, Stream<BatchQueue> allQueues, String recipient) {
+    MailboxExport(MailboxContext context, RecordResponder responder, Stream<BatchQueue> allQueues, ServerCertificate certificate) {
         this.context = context;
         this.responder = responder;
-        this.recipient = recipient;
+        this.certificate = certificate;
+recipient = certificate.name();
         receiptKeys = context.getStore()
                 .streamKeys(Table.MAILBOX_RECEIPTS.createKey())
                 .iterator();
@@ -52,7 +58,7 @@ public final class MailboxExport {
             return isOnPath(receipt.queueId(), receipt.queueId().origin()) ? receipt.toMessage() : null;
         }
         exportedPosition = queues.element().findNextPosition(exportedPosition);
-        byte[] batch = exportedPosition == 0 ? null : queues.element().readBatch(exportedPosition);
+        byte[] batch = exportedPosition == 0 ? null : readBatch(queues.element());
         if (batch == null) {
             queues.remove();
             exportedPosition = 0;
@@ -61,7 +67,11 @@ public final class MailboxExport {
         return new Message.Mailbox(new MailboxMessage.SignedBatch(batch));
     }
 
-    private @Nullable Message readRecords() {
+    private byte @Nullable [] readBatch(BatchQueue queue) {
+return queue.queueId.destination().equals(recipient) ? queue.readBatch(exportedPosition, certificate) : queue.readBatch(exportedPosition);
+}
+
+private @Nullable Message readRecords() {
         List<RecordVersion> page =
                 context
                         .records()

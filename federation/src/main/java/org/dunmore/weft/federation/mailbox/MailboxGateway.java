@@ -31,13 +31,16 @@ public interface MailboxGateway {
     /** Returns null if this server has no record of {@code userId}. */
     byte @Nullable [] findRecordBody(String userId);
 
-    /** Fetches newer records from their origin. Completes within a few seconds, with {@code REACHABLE} if it has answered. */
+    /** Returns the result of {@link MailboxHandler#createPatchBody} that is newer than the record, or null. */
+byte @Nullable [] findPatchBody(String userId);
+
+/** Fetches newer records from their origin. Completes within a few seconds, with {@code REACHABLE} if it has answered. */
     CompletableFuture<Availability> fetchRecords(String serverName, Collection<String> userIds);
 
     Availability getAvailability(String serverName);
 
-    /** Returns whether the undelivered payloads of {@code senderId} are below their quotas. */
-    boolean hasQuota(String senderId, String destination);
+    /** Returns whether the undelivered payloads of {@code senderId} are below their quotas, after evicting expired ones from a full quota. */
+    boolean ensureQuota(String senderId, String destination);
 
     /** Stores {@code payload} until {@code destination} has passed it to its handler, after the earlier ones. */
     void sendPayload(String senderId, String destination, byte[] payload);

@@ -11,7 +11,13 @@ public interface MailboxHandler {
     /** Returns the current body of a local user's record, which is empty if the user has no keys. */
     byte[] createRecordBody(String userId);
 
-    /** Reports a newer record of a remote user. */
+    /** Returns the keys that the user has changed since {@link #clearPatch}, or no bytes. */
+byte[] createPatchBody(String userId);
+
+/** Reports that the user's published record has all changes. */
+void clearPatch(String userId);
+
+/** Reports a newer record of a remote user. */
     void handleRecordChange(String userId);
 
     /** Stores the messages in {@code payload}. May throw {@code MalformedDataException}, which discards the rest. */

@@ -1,5 +1,8 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.slf4j.LoggerFactory;
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -18,11 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * This server's payloads for one destination. The payloads are in the server log. Their positions are only on this disk, and
- * are all replaced whenever the queue changes other than at its ends, so a receipt covers exactly the positions up to its own.
+ * are all replaced whenever a payload is inserted, so a receipt covers exactly the positions up to its own.
  */
 final class OutboundQueue extends BatchQueue {
-    private static final int POSITION_STEP_BOUND = 1 << 20;
-    private static final long RESERVED_POSITION_COUNT = 1L << 56;
+    
 
     // A hostile destination could otherwise have the queue sent again and again.
     private static final double REBUILDS_PER_SECOND = 1.0 / 600;
@@ -37,12 +39,14 @@ final class OutboundQueue extends BatchQueue {
     private long lastPosition;
     private long durablePosition;
     private boolean needsRebuild;
+private boolean needsRepetition;
+private boolean hasOpenSeries;
 
     /** The pending payloads of one sender. */
     record Usage(int byteCount, long lastPayloadId) {}
 
     OutboundQueue(MailboxContext context, String destination, ChunkTable payloads, RetainedPayloads retained) {
-        super(context, new QueueId(context.getServerName(), destination), Table.MAILBOX_POSITIONS);
+        super(context, new QueueId(context.getServerName(), destination), Table.MAILBOX_POSITIONS, 0, Long.MAX_VALUE);
         this.payloads = payloads;
         this.retained = retained;
         store = context.getStore();
@@ -76,37 +80,38 @@ final class OutboundQueue extends BatchQueue {
         wakeQueue();
     }
 
-    /** Returns whether {@code position} acknowledges any batch. */
-    boolean applyReceipt(long position) {
-        if (store.get(createKey(position)) == null) {
-            // The receipt is for a run that this disk has lost, and makes other servers refuse lower positions.
-            if (!isEmpty()
-                    && position > findNextPosition(0)
-                    && position < Batch.MAX_POSITION - RESERVED_POSITION_COUNT) {
-                lastPosition = Math.max(lastPosition, position);
-                needsRebuild = needsRebuild
-                        || rebuildBudget.tryAcquire(context.getScheduler().getNow());
-                wakeQueue();
-            }
-            return false;
-        }
-        for (byte[] positionKey : listKeys(position)) {
-            PayloadKey key = readPayloadKey(positionKey);
-            byte[] payload = payloads.findRow(key.encodeKey());
-            if (payload != null) {
-                retained.addPayload(key, payload);
-                store.runDeferrableWrites(() -> payloads.deleteRow(key.encodeKey()));
-                addByteCount(key, -key.byteCount());
-            }
-            store.delete(positionKey);
-        }
-        return true;
-    }
+    /** Repeats the retained payloads, unless the series of {@code position}, which the destination has refused, is replaced. */
+void handleLoss(long position) {
+needsRepetition |= hasBatches(Series.fromPosition(queueId, position), Batch.MAX_POSITION);
+}
 
-    @Override
+/** Returns whether {@code receipt} acknowledges any batch. */
+boolean applyReceipt(BatchReceipt receipt) {
+if (!hasBatches(receipt.getSeries(), receipt.position())) { return false; }
+BatchReceipt.deleteReceipts(store, queueId);
+receipt.storeIfHighest(store);
+listKeys(receipt.position()).forEach(positionKey -> removeBatch(positionKey, retained::addPayload));
+return true;
+}
+
+/** Deletes the oldest expired payloads of {@code senderId} if the destination is unreachable, up to an eighth of their bytes. */
+void evictPayloads(String senderId) {
+int byteCount = getUsage(senderId).byteCount;
+if (byteCount == 0 || context.peers().getAvailability(queueId.destination()) == Availability.REACHABLE) { return; }
+for (long position = findNextPosition(0); position != 0 && getUsage(senderId).byteCount > byteCount - byteCount / 8; position = findNextPosition(position)) {
+PayloadKey key = readPayloadKey(createKey(position));
+if (!retained.isExpired(key)) { break; }
+if (key.senderId().equals(senderId)) { removeBatch(createKey(position), (_, _) -> {}); }
+}
+if (getUsage(senderId).byteCount < byteCount) {
+LoggerFactory.getLogger(OutboundQueue.class).warn("deleted {} bytes of expired to-device messages for the unreachable {}, because the quota of {} is full", byteCount - getUsage(senderId).byteCount, queueId.destination(), senderId);
+}
+}
+
+@Override
     boolean prepareQueue() {
         byte[] epoch = computeEpoch();
-        boolean isEpochCurrent = Arrays.equals(epoch, store.get(epochKey));
+        boolean isEpochCurrent = !needsRepetition && Arrays.equals(epoch, store.get(epochKey));
         if (!context.serverLog().areRoomsReady()
                 || (!context.isStorageAvailable() && (needsRebuild || !isEpochCurrent))) {
             return false;
@@ -116,10 +121,13 @@ final class OutboundQueue extends BatchQueue {
                 return false;
             }
             store.put(epochKey, epoch);
+needsRepetition = false;
+BatchReceipt.deleteReceipts(store, queueId);
             retained.movePayloads(queueId.destination(), this::putPayload);
         }
         if (needsRebuild || !isEpochCurrent) {
             needsRebuild = false;
+hasOpenSeries = false;
             listKeys(lastPosition).forEach(store::delete);
             listPayloadKeys().forEach(this::appendPosition);
             releaseAfterSync();
@@ -128,13 +136,13 @@ final class OutboundQueue extends BatchQueue {
     }
 
     @Override
-    byte @Nullable [] readBatch(long position) {
-        ServerCertificate recipient = context.signatures().findCertificate(queueId.destination());
+    byte @Nullable [] readBatch(long position, @Nullable ServerCertificate recipient) {
         if (recipient == null || needsRebuild || position > durablePosition) {
             return null;
         }
         PayloadKey key = readPayloadKey(createKey(position));
-        return new Batch(queueId, position, findPreviousPosition(position), key.payloadId())
+        BatchReceipt receipt = BatchReceipt.findLastReceipt(store, queueId);
+return new Batch(queueId, position, findPreviousPosition(position), key.payloadId(), receipt == null ? 0 : receipt.position(), (long) context.node().identity().certificate().generation() + recipient.generation())
                 .sealPayload(context, recipient.key(), requireNonNull(payloads.findRow(key.encodeKey())));
     }
 
@@ -148,7 +156,23 @@ final class OutboundQueue extends BatchQueue {
                 .toByteArray();
     }
 
-    private void putPayload(PayloadKey key, byte[] payload) {
+    private boolean hasBatches(Series series, long maxPosition) {
+long position = findNextPosition(series.startPosition() - 1);
+return position != 0 && position <= maxPosition && series.containsPosition(position);
+}
+
+private void removeBatch(byte[] positionKey, BiConsumer<PayloadKey, byte[]> target) {
+PayloadKey key = readPayloadKey(positionKey);
+byte[] payload = payloads.findRow(key.encodeKey());
+if (payload != null) {
+target.accept(key, payload);
+store.runDeferrableWrites(() -> payloads.deleteRow(key.encodeKey()));
+addByteCount(key, -key.byteCount());
+}
+store.delete(positionKey);
+}
+
+private void putPayload(PayloadKey key, byte[] payload) {
         if (payloads.findRow(key.encodeKey()) == null) {
             store.runDeferrableWrites(() -> payloads.putRow(key.encodeKey(), payload));
             addByteCount(key, key.byteCount());
@@ -156,10 +180,8 @@ final class OutboundQueue extends BatchQueue {
     }
 
     private void appendPosition(PayloadKey key) {
-        long serialNumber = createSerialNumber();
-        lastPosition = serialNumber > lastPosition
-                ? serialNumber
-                : lastPosition + 1 + context.getScheduler().drawRandom(POSITION_STEP_BOUND);
+        lastPosition = hasOpenSeries ? lastPosition + 1 : Series.drawStartPosition(context.getScheduler(), lastPosition);
+hasOpenSeries = true;
         store.put(createKey(lastPosition), key.encodeKey());
     }
 

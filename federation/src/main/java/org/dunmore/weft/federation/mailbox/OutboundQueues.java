@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +52,21 @@ final class OutboundQueues {
         return queues.get(destination);
     }
 
-    boolean hasQuota(String senderId, String destination) {
-        OutboundQueue queue = findQueue(destination);
-        return (queue == null || queue.getUsage(senderId).byteCount() < MAX_BYTES_PER_SENDER_AND_DESTINATION)
-                && getQueues().stream()
-                                .mapToLong(other -> other.getUsage(senderId).byteCount())
-                                .sum()
-                        < MAX_BYTES_PER_SENDER;
-    }
+    /** Returns whether {@code senderId} is below both quotas. A full one first evicts expired payloads. */
+boolean ensureQuota(String senderId, String destination) {
+return ensureQuota(senderId, Stream.ofNullable(findQueue(destination)).toList(), MAX_BYTES_PER_SENDER_AND_DESTINATION)
+&& ensureQuota(senderId, getQueues(), MAX_BYTES_PER_SENDER);
+}
+
+private static boolean ensureQuota(String senderId, Collection<OutboundQueue> chargedQueues, int maxBytes) {
+if (countBytes(senderId, chargedQueues) < maxBytes) { return true; }
+chargedQueues.forEach(queue -> queue.evictPayloads(senderId));
+return countBytes(senderId, chargedQueues) < maxBytes;
+}
+
+private static long countBytes(String senderId, Collection<OutboundQueue> chargedQueues) {
+return chargedQueues.stream().mapToLong(queue -> queue.getUsage(senderId).byteCount()).sum();
+}
 
     void addPayload(String senderId, String destination, byte[] payload) {
         openQueue(destination).addPayload(senderId, payload);

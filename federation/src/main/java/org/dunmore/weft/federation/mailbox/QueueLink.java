@@ -16,13 +16,14 @@ final class QueueLink {
     private static final int MAX_WINDOW_BYTES = 256 << 10;
     private static final long MIN_RETRY_MILLIS = 250;
     private static final long MAX_RETRY_MILLIS = 30_000;
-    private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
+    private static final long MAX_FORWARDING_RETRY_MILLIS = 600_000;
+private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
     private static final long MAX_OFFER_INTERVAL_MILLIS = 3_600_000;
 
     private final BatchQueue queue;
     private final Connection connection;
     private final boolean isDirect;
-    private final Backoff backoff = new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+    private final Backoff backoff;
 
     /** Times the offers that ask for a receipt which may have been lost. */
     private final Backoff offerBackoff = new Backoff(MIN_OFFER_INTERVAL_MILLIS, MAX_OFFER_INTERVAL_MILLIS);
@@ -44,6 +45,7 @@ final class QueueLink {
         this.connection = connection;
         isDirect = connection.getPeer().getName().equals(queue.queueId.destination());
         needsOffer = !isDirect;
+backoff = new Backoff(MIN_RETRY_MILLIS, queue.isOwn() ? MAX_RETRY_MILLIS : MAX_FORWARDING_RETRY_MILLIS);
     }
 
     void sendBatches() {
@@ -54,7 +56,7 @@ final class QueueLink {
         if (unansweredSizes.isEmpty()
                 && (needsOffer || (offerBackoff.getEndMillis() <= now && queue.findNextPosition(sentPosition) == 0))) {
             offerBackoff.recordFailure(now);
-            sendMessage(new MailboxMessage.QueueOffer(queue.queueId), 0);
+            sendMessage(new MailboxMessage.QueueOffer(queue.queueId, queue.findNextPosition(0)), 0);
         }
         while (!needsOffer && unansweredBytes <= getWindowBytes()) {
             long position = queue.findNextPosition(sentPosition);
@@ -76,12 +78,9 @@ final class QueueLink {
         unansweredBytes -= unansweredSizes.remove();
         needsOffer = false;
         sentPosition = Math.clamp(status.heldPosition(), sentPosition, Batch.MAX_POSITION);
-        // Only the origin can sign an unusable batch anew. Any other server goes on, because later batches may be
-        // usable.
-        if (!isRewinding
-                && (status.result() == BatchResult.RETRY
-                        || (status.result() == BatchResult.UNUSABLE && queue.isOwn()))) {
-            isRewinding = true;
+        if (!isRewinding && status.result() != BatchResult.STORED) {
+isRewinding = true;
+if (isDirect && !queue.isOwn()) { sendReceipt(); }
             backoff.recordFailure(queue.context.getScheduler().getNow());
         }
         if (isRewinding && unansweredSizes.isEmpty()) {
@@ -91,7 +90,13 @@ final class QueueLink {
         }
     }
 
-    private int getWindowBytes() {
+    /** A destination that has lost the predecessor of the first batch accepts its own receipt instead. */
+private void sendReceipt() {
+BatchReceipt receipt = BatchReceipt.findReceipt(queue.context.getStore(), Series.fromPosition(queue.queueId, queue.findNextPosition(0)));
+if (receipt != null) { connection.sendMessage(receipt.toMessage()); }
+}
+
+private int getWindowBytes() {
         Peer peer = connection.getPeer();
         int siteSize = peer.isShared() ? queue.context.peerManager().getSites().getOwnSiteSize() : 1;
         return peer.isPathSaturated()

@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -36,8 +37,7 @@ final class RecordPublisher {
     void startPublishing() {
         context.getHandler()
                 .listLocalUsers()
-                .forEach(userId ->
-                        (context.records().findRecord(userId) == null ? changedUsers : deferredUsers).add(userId));
+                .forEach(changedUsers::add);
         alarm.wakeNow();
     }
 
@@ -49,7 +49,7 @@ final class RecordPublisher {
     /** Checks a stored record of this server, which may come from a run that this disk has lost. */
     void handleOwnRecord(DeviceRecord record) {
         if (record.isOfUser()) {
-            deferredUsers.add(record.subject());
+            changedUsers.add(record.getOwner());
         } else {
             hasPublishedLoss = false;
         }
@@ -65,7 +65,7 @@ final class RecordPublisher {
         if (!context.isStorageAvailable() || !context.serverLog().areRowsReady()) {
             return;
         }
-        if (!deferredUsers.isEmpty() && !context.serverLog().mayLackRows()) {
+        if (!deferredUsers.isEmpty() && hasAllRows()) {
             changedUsers.addAll(deferredUsers);
             deferredUsers.clear();
         }
@@ -79,45 +79,50 @@ final class RecordPublisher {
                 && (hasLostBatches || recovery.isLossSuspected())
                 && context.records().hasOrigin(serverName)
                 && recovery.isReady(null)) {
-            publishRecord(serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));
+            publishRecord("", serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));
             hasPublishedLoss = true;
         }
     }
 
-    private void updateRecord(String userId) {
-        byte[] body = context.getHandler().createRecordBody(userId);
-        DeviceRecord stored = context.records().findRecord(userId);
-        boolean isCurrent = stored == null
-                ? body.length == 0
-                : stored.hasGeneration(context.node().identity().certificate())
-                        && Arrays.equals(stored.readBody(), body);
-        if (isCurrent
-                || !context.peerManager()
-                        .getDirectory()
-                        .isCurrent(context.node().identity().certificate())) {
-            return;
-        }
-        if (body.length == 0 && context.serverLog().mayLackRows()) {
-            deferredUsers.add(userId);
-        } else {
-            publishRecord(userId, body, context.getHandler().listRoomServers(userId));
-        }
-    }
+    /** Any start may follow a rollback of the volume, which only a replica can rule out. */
+private boolean hasAllRows() { return !context.serverLog().mayBeRolledBack() && !context.serverLog().mayLackRows(); }
 
-    private void publishRecord(String subject, byte[] body, Set<String> recipients) {
+private void updateRecord(String userId) {
+if (!context.peerManager().getDirectory().isCurrent(context.node().identity().certificate())) { return; }
+MailboxHandler handler = context.getHandler();
+DeviceRecord patch = context.records().findPatch(userId);
+if (hasAllRows()) {
+byte[] body = handler.createRecordBody(userId);
+if (patch != null || !hasBody(context.records().findRecord(userId), body)) {
+publishRecord("", userId, body, handler.listRoomServers(userId));
+}
+handler.clearPatch(userId);
+} else {
+deferredUsers.add(userId);
+byte[] body = handler.createPatchBody(userId);
+if (body.length > 0 && !hasBody(patch, body)) {
+publishRecord(DeviceRecord.PATCH_PREFIX, userId, body, handler.listRoomServers(userId));
+}
+}
+}
+
+private boolean hasBody(@Nullable DeviceRecord record, byte[] body) {
+return record == null ? body.length == 0 : record.hasGeneration(context.node().identity().certificate()) && Arrays.equals(record.readBody(), body);
+}
+
+private void publishRecord(String subjectPrefix, String owner, byte[] body, Set<String> recipients) {
         DeviceRecord record = DeviceRecord.signRecord(
                 context.node(),
                 context.signatures(),
-                subject,
-                context.records().getVersion(DeviceRecord.computeId(subject)),
+                subjectPrefix + owner, context.records().getLastVersion(owner),
                 body);
         context.records().putRecord(record);
         for (String recipient : recipients) {
             Availability availability = context.peers().getAvailability(recipient);
             if (!recipient.equals(context.getServerName())
                     && (availability == Availability.REACHABLE || availability == Availability.UNREACHABLE)
-                    && queues.hasQuota(subject, recipient)) {
-                queues.addPayload(subject, recipient, Payloads.wrapRecord(record));
+                    && queues.ensureQuota(owner, recipient)) {
+                queues.addPayload(owner, recipient, Payloads.wrapRecord(record));
             }
         }
     }

@@ -48,14 +48,15 @@ final class RetainedPayloads {
             PayloadKey payload = PayloadKey.decodeKey(key, 1);
             byteCount += payload.byteCount();
             if (byteCount > MAX_BYTES_PER_DESTINATION
-                    || scheduler.getWallMillis() - SerialNumbers.getWallMillis(payload.payloadId())
-                            > RETENTION_MILLIS) {
+                    || isExpired(payload)) {
                 store.delete(key);
             }
         }
     }
 
-    private List<byte[]> listKeys(String destination) {
+    boolean isExpired(PayloadKey key) { return scheduler.getWallMillis() - SerialNumbers.getWallMillis(key.payloadId()) > RETENTION_MILLIS; }
+
+private List<byte[]> listKeys(String destination) {
         return store.listKeys(addPrefix(PayloadKey.createPrefix(destination)));
     }
 

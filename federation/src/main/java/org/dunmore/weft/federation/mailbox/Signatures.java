@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.mailbox;
 
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -50,7 +52,12 @@ final class Signatures {
         return certificate != null && directory.isCurrent(certificate) ? certificate : null;
     }
 
-    /** Returns a reader of the fields that precede the signature. */
+    /** Adds the generations of the current keys of both ends. An unknown or revoked key counts as 0. */
+long sumGenerations(QueueId queueId) {
+return Stream.of(queueId.origin(), queueId.destination()).flatMap(name -> Stream.ofNullable(findCertificate(name))).mapToLong(ServerCertificate::generation).sum();
+}
+
+/** Returns a reader of the fields that precede the signature. */
     static ByteReader openFields(byte[] bytes) {
         return new ByteReader(bytes, 0, Math.max(0, bytes.length - Ed25519.SIGNATURE_BYTES));
     }

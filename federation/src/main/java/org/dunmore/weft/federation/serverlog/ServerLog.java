@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.serverlog;
 
+import java.util.Collections;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -75,6 +76,10 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final long startMillis;
     private final boolean startedWithoutReplicas;
     private final boolean startedEmpty;
+
+/** The replicas that this disk named at its start, until one of them is in sync. */
+private final Set<String> uncomparedReplicaNames;
+
     private Peer lastSource;
     private boolean started;
 
@@ -104,7 +109,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         deferralAlarm = new Alarm(scheduler, this::releaseDeferredChanges);
         startMillis = scheduler.getNow();
         nextCheckMillis = startMillis + CHECK_INTERVAL_MILLIS;
-        startedWithoutReplicas = roster.listNames().isEmpty();
+        uncomparedReplicaNames = new HashSet<>(roster.listNames());
+startedWithoutReplicas = roster.listNames().isEmpty();
         startedEmpty = store.getIndex().getRecordCount() == 0;
     }
 
@@ -190,6 +196,9 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     }
 
     @Override
+public boolean mayBeRolledBack() { return !recovered && !Collections.disjoint(uncomparedReplicaNames, roster.listNames()); }
+
+@Override
     public boolean awaitsRecoveryKey() {
         return lockedLogs.hidesLostRows();
     }
@@ -330,7 +339,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 .sorted(Comparator.comparingLong(Replica::getLastRequestMillis))
                 .toList()) {
             replica.advanceReplica();
-            if (roster.isComplete(replica.peer)) {
+            if (replica.getSyncedMillis() != Scheduler.DISTANT_PAST && uncomparedReplicaNames.contains(replica.peer.getName())) { uncomparedReplicaNames.clear(); }
+if (roster.isComplete(replica.peer)) {
                 recovered |= replica.hasReturned(false);
                 recoveredRooms |= replica.hasReturned(true);
             }

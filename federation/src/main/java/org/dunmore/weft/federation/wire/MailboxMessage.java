@@ -53,13 +53,13 @@ public sealed interface MailboxMessage {
     /** The newer records among the first {@code answeredCount} of a request. */
     record RecordList(int requestId, int answeredCount, List<byte[]> records) implements Reply {}
 
-    /** Asks for a {@link QueueStatus}. */
-    record QueueOffer(QueueId queueId) implements MailboxMessage {}
+    /** Asks for the {@link QueueStatus} of the series of {@code position}. */
+record QueueOffer(QueueId queueId, long position) implements MailboxMessage {}
 
     record SignedBatch(byte[] bytes) implements MailboxMessage {}
 
-    /** Answers each offer and batch. The sender needs no batch up to {@code heldPosition}. */
-    record QueueStatus(QueueId queueId, BatchResult result, long heldPosition) implements MailboxMessage {}
+    /** Answers each offer and batch. The sender needs no batch of the series of {@code position} up to {@code heldPosition}. */
+    record QueueStatus(QueueId queueId, long position, BatchResult result, long heldPosition) implements MailboxMessage {}
 
     record SignedReceipt(byte[] bytes) implements MailboxMessage {}
 
@@ -69,6 +69,8 @@ public sealed interface MailboxMessage {
         /** The receiver lacks the batch's predecessor, or cannot verify or decrypt it. */
         UNUSABLE,
         /** The receiver has no space, limits the origin's rate, or is recovering its accounts. */
-        RETRY
+        RETRY,
+/** The destination has lost acknowledged batches, which the origin must send first. */
+REPEAT
     }
 }

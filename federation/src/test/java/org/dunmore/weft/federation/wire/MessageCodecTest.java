@@ -107,10 +107,10 @@ class MessageCodecTest {
                     new MailboxMessage.RangeSummary(1, List.of(-2L), List.of(new MailboxMessage.RecordVersion(3, 4)))),
             new Message.Mailbox(new MailboxMessage.RecordRequest(1, List.of(new MailboxMessage.RecordVersion(3, 4)))),
             new Message.Mailbox(new MailboxMessage.RecordList(1, 2, List.of(bytes))),
-            new Message.Mailbox(new MailboxMessage.QueueOffer(new MailboxMessage.QueueId("a", "b"))),
+            new Message.Mailbox(new MailboxMessage.QueueOffer(new MailboxMessage.QueueId("a", "b"), 1L << 60)),
             new Message.Mailbox(new MailboxMessage.SignedBatch(bytes)),
             new Message.Mailbox(new MailboxMessage.QueueStatus(
-                    new MailboxMessage.QueueId("a", "b"), MailboxMessage.BatchResult.RETRY, 5)),
+                    new MailboxMessage.QueueId("a", "b"), 1L << 60, MailboxMessage.BatchResult.RETRY, 5)),
             new Message.Mailbox(new MailboxMessage.SignedReceipt(bytes)),
             new Message.ServerLog(new LogMessage.ListLogs()),
             new Message.ServerLog(new LogMessage.LogList(new TreeMap<>(Map.of(1L, -2L)))),

@@ -23,6 +23,7 @@ final class MailboxFixture {
     private static final int KEYS_ROW = 0;
     private static final int SENT_ROW = 1;
     private static final int RECEIVED_ROW = 2;
+private static final int PATCH_ROW = 3;
 
     final Simulation simulation;
     final Fixture fixture;
@@ -55,6 +56,9 @@ final class MailboxFixture {
     void publishKeys(int index, String userId, byte[] keys) {
         simulation.getServer(index).getProcess().runTask(() -> {
             getStore(index).put(createKey(KEYS_ROW, userId), keys);
+getStore(index).put(createKey(PATCH_ROW, userId), keys);
+// A log without rows has no replicas.
+getStore(index).put(Table.DEVICE_KEYS.createKey(0), new byte[1]);
             getMailbox(index).invalidateRecord(userId);
         });
     }
@@ -161,6 +165,12 @@ final class MailboxFixture {
         }
 
         @Override
+public byte[] createPatchBody(String userId) { return readRow(store, createKey(PATCH_ROW, userId)); }
+
+@Override
+public void clearPatch(String userId) { store.delete(createKey(PATCH_ROW, userId)); }
+
+@Override
         public void handleRecordChange(String userId) {}
 
         @Override

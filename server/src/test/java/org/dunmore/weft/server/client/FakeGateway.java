@@ -51,7 +51,8 @@ final class FakeGateway implements RoomGateway {
 
     RecoveryGate recovery = new FinishedRecovery();
     ReplicatedStore replicatedStore;
-    boolean logVerified = true;
+    int syncedResponseCount;
+boolean logVerified = true;
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
@@ -70,6 +71,9 @@ final class FakeGateway implements RoomGateway {
     }
 
     @Override
+public void syncBeforeResponse() { syncedResponseCount++; }
+
+@Override
     public ServerLogGate getServerLog() {
         return new ServerLogGate() {
             @Override
@@ -93,6 +97,9 @@ final class FakeGateway implements RoomGateway {
             }
 
             @Override
+public boolean mayBeRolledBack() { return !logVerified; }
+
+@Override
             public boolean awaitsRecoveryKey() {
                 return false;
             }

@@ -15,7 +15,8 @@ final class FakeMailbox implements MailboxGateway {
     final Map<String, FakeMailbox> peers = new HashMap<>();
     final Map<String, MailboxGateway.Availability> availabilities = new HashMap<>();
     final Map<String, byte[]> recordBodies = new HashMap<>();
-    MailboxHandler handler;
+    final Map<String, byte[]> patchBodies = new HashMap<>();
+MailboxHandler handler;
     boolean isFull;
     private final List<Runnable> deliveries = new ArrayList<>();
     private long appliedCount;
@@ -34,6 +35,9 @@ final class FakeMailbox implements MailboxGateway {
     }
 
     @Override
+public byte[] findPatchBody(String userId) { return patchBodies.get(userId); }
+
+@Override
     public byte[] findRecordBody(String userId) {
         return recordBodies.get(userId);
     }
@@ -53,7 +57,7 @@ final class FakeMailbox implements MailboxGateway {
     }
 
     @Override
-    public boolean hasQuota(String senderId, String destination) {
+    public boolean ensureQuota(String senderId, String destination) {
         return !isFull;
     }
 

@@ -17,9 +17,14 @@ record KeyMailboxHandler(
 
     @Override
     public byte[] createRecordBody(String userId) {
-        ObjectNode keys = localKeys.getUserKeys(userId).object();
-        return keys.isEmpty() ? new byte[0] : JsonFields.serializeValue(keys);
-    }
+        return localKeys.getUserKeys(userId).toBody();
+}
+
+@Override
+public byte[] createPatchBody(String userId) { return localKeys.createPatch(userId).toBody(); }
+
+@Override
+public void clearPatch(String userId) { localKeys.clearPatch(userId); }
 
     @Override
     public void handleRecordChange(String userId) {

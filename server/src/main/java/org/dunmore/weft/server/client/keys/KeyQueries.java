@@ -54,7 +54,12 @@ final class KeyQueries {
 
     @Nullable
     UserKeys findUserKeys(String userId) {
-        return isLocal(userId) ? localKeys.getUserKeys(userId) : remoteKeys.findUserKeys(userId);
+        if (!isLocal(userId)) { return remoteKeys.findUserKeys(userId); }
+// The record that other servers have returned can name devices which this disk has lost.
+UserKeys published = context.gateway().getServerLog().mayLackRows() ? remoteKeys.findUserKeys(userId, localKeys.createPatch(userId).toBody()) : null;
+UserKeys keys = localKeys.getUserKeys(userId);
+if (published != null) { keys.applyPatch(new JsonFields(published.object())); }
+return keys;
     }
 
     CompletableFuture<Response> queryKeys(Request request, Session session) {
@@ -106,7 +111,7 @@ final class KeyQueries {
                 .claimKeys(algorithms)
                 .thenCompose(claimedKeys -> runInSlices(algorithms, (device, algorithm) -> {
                     if (isLocal(device.userId())) {
-                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm));
+                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm, context.serverName()));
                         return;
                     }
                     ObjectNode key = claimedKeys.containsKey(device)
@@ -129,7 +134,7 @@ final class KeyQueries {
         context.gateway().syncBeforeResponse();
         parseClaims(query)
                 .forEach((device, algorithm) ->
-                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm)));
+                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm, query.getString("origin"))));
         return response;
     }
 

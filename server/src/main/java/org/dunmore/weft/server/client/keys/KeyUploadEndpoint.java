@@ -92,7 +92,7 @@ final class KeyUploadEndpoint {
             if (!key.isString()) {
                 var _ = keys.getObject(keyId).getString("key");
             }
-            JsonFields.requireSize("key " + keyId, JsonFields.serializeValue(key), MAX_PREKEY_BYTES);
+            SignedJson.requireLimits("key " + keyId, key, MAX_PREKEY_BYTES);
         });
         return keys.object();
     }

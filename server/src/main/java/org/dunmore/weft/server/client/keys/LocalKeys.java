@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.keys;
 
+import tools.jackson.databind.node.ArrayNode;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -27,10 +28,18 @@ final class LocalKeys {
     private static final String DEVICE_NUMBER = "number";
     private static final String FALLBACK_TIMESTAMP = "fallback_ts";
 
-    private final ServerContext context;
+    private static final String CHANGED_DEVICES = "devices";
+private static final String CHANGED_CROSS_SIGNING_KEYS = "cross_signing_keys";
+private static final int MAX_DELETIONS_PER_PATCH = 100;
+
+private final ServerContext context;
     private final Devices devices;
     private final JsonTable deviceRows;
     private final JsonTable crossSigningKeys;
+
+/** By user, the names of the keys that have changed since the last published record. */
+private final JsonTable changedNames;
+
     private Consumer<String> changeListener = _ -> {};
 
     LocalKeys(ServerContext context, Devices devices) {
@@ -38,7 +47,8 @@ final class LocalKeys {
         this.devices = devices;
         deviceRows = new JsonTable(context.store(), Table.DEVICE_KEYS);
         crossSigningKeys = new JsonTable(context.store(), Table.CROSS_SIGNING_KEYS);
-        for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DEVICES, Table.ACCOUNTS)) {
+        changedNames = new JsonTable(context.store(), Table.KEY_CHANGES);
+for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DEVICES, Table.ACCOUNTS)) {
             new JsonTable(context.store(), table)
                     .addReturnListener(context.gateway().getReplicatedStore(), key -> changeListener.accept(key[0]));
         }
@@ -77,7 +87,14 @@ final class LocalKeys {
         return new UserKeys(keys);
     }
 
-    @Nullable
+    UserKeys createPatch(String userId) {
+JsonFields names = readChangedNames(userId);
+return getUserKeys(userId).selectPatch(names.getStrings(CHANGED_DEVICES), names.getStrings(CHANGED_CROSS_SIGNING_KEYS));
+}
+
+void clearPatch(String userId) { if (changedNames.contains(userId)) { changedNames.delete(userId); } }
+
+@Nullable
     ObjectNode findDeviceKeys(DeviceAddress device) {
         ObjectNode row = findRow(device);
         return row == null ? null : row.withObjectProperty(UserKeys.DEVICE_KEYS);
@@ -100,7 +117,7 @@ final class LocalKeys {
     void deleteDeviceKeys(DeviceAddress device) {
         if (deviceRows.contains(device.toKey())) {
             deviceRows.delete(device.toKey());
-            changeListener.accept(device.userId());
+recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
         }
     }
 
@@ -151,7 +168,7 @@ final class LocalKeys {
         } else {
             crossSigningKeys.put(key, userId, usage.getJsonValue());
         }
-        changeListener.accept(userId);
+        recordChange(userId, CHANGED_CROSS_SIGNING_KEYS, usage.getPropertyName());
     }
 
     private @Nullable ObjectNode findRow(DeviceAddress device) {
@@ -168,6 +185,21 @@ final class LocalKeys {
 
     private void putRow(DeviceAddress device, ObjectNode row) {
         deviceRows.put(row, device.toKey());
-        changeListener.accept(device.userId());
+        recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
+}
+
+private void recordChange(String userId, String section, String name) {
+JsonFields row = readChangedNames(userId);
+List<String> previousNames = row.getStrings(section);
+ArrayNode names = row.object().putArray(section).add(name);
+previousNames.stream().filter(previous -> !previous.equals(name)).forEach(previous -> {
+if (names.size() < MAX_DELETIONS_PER_PATCH || deviceRows.contains(userId, previous)) { names.add(previous); }
+});
+changedNames.put(row.object(), userId);
+changeListener.accept(userId);
+}
+
+private JsonFields readChangedNames(String userId) {
+return new JsonFields(Objects.requireNonNullElseGet(changedNames.find(userId), JsonFields::createObject));
     }
 }

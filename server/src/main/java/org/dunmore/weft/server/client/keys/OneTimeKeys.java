@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.keys;
 
+import java.util.Objects;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -32,6 +33,7 @@ final class OneTimeKeys {
     private static final String RUN_ID = "run_id";
     private static final String CLAIMED_HASHES = "hashes";
     private static final String LAST_CLAIM = "last_claim";
+private static final String CLAIM_COUNTS = "claim_counts";
 
     private final ServerContext context;
     private final LocalKeys localKeys;
@@ -80,15 +82,20 @@ final class OneTimeKeys {
         keys.remove(keys.propertyNames().stream()
                 .limit(Math.max(0, keys.size() - MAX_KEYS_PER_DEVICE))
                 .toList());
-        writeKeys(device, keys);
-    }
+        writeKeys(device, keys, JsonFields.createObject());
+}
 
-    /** Returns an object with the oldest one-time key, which it deletes, or else with the fallback key. */
+    /**
+ * Returns an object with the oldest one-time key, which it deletes, or else with the fallback key. Another server gets no
+ * one-time key once it has claimed more since the device's last upload than remain.
+ */
     @Nullable
-    ObjectNode claimKey(DeviceAddress device, String algorithm) {
+    ObjectNode claimKey(DeviceAddress device, String algorithm, String serverName) {
         ObjectNode keys = readKeys(device);
         ObjectNode claimed = UserKeys.selectKey(keys, algorithm);
-        if (claimed == null || !context.commitGate().isStorageAvailable()) {
+        ObjectNode claimCounts = Objects.requireNonNullElseGet(pools.find(device.toKey()), JsonFields::createObject).withObjectProperty(CLAIM_COUNTS);
+int claimCount = claimCounts.path(serverName).intValue(0);
+if (claimed == null || (claimCount > keys.size() && !serverName.equals(context.serverName())) || !context.commitGate().isStorageAvailable()) {
             return UserKeys.selectKey(localKeys.getFallbackKeys(device), algorithm);
         }
         ObjectNode row = JsonFields.createObject();
@@ -96,7 +103,7 @@ final class OneTimeKeys {
                 row.putArray(CLAIMED_HASHES).add(hashKey(claimed.iterator().next()));
         listClaimedHashes(device).stream().limit(MAX_CLAIMED_HASHES - 1).forEach(hashes::add);
         claims.put(row, device.toKey());
-        writeKeys(device, keys.remove(claimed.propertyNames()));
+        writeKeys(device, keys.remove(claimed.propertyNames()), claimCounts.put(serverName, claimCount + 1));
         return claimed;
     }
 
@@ -119,12 +126,12 @@ final class OneTimeKeys {
                                 && !context.gateway().getRecovery().isLossSuspected()));
     }
 
-    private void writeKeys(DeviceAddress device, ObjectNode keys) {
+    private void writeKeys(DeviceAddress device, ObjectNode keys, ObjectNode claimCounts) {
         pools.put(
                 JsonFields.createObject()
                         .put(RUN_ID, runId)
                         .put(LAST_CLAIM, getLastClaim(device))
-                        .set(KEYS, keys),
+                        .set(KEYS, keys).set(CLAIM_COUNTS, claimCounts),
                 device.toKey());
         changeListener.accept(device.userId());
     }

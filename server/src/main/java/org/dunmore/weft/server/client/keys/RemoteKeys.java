@@ -45,11 +45,17 @@ final class RemoteKeys {
     /** Returns null if the user has no record, or a malformed one, which could make a client reject a whole response. */
     @Nullable
     UserKeys findUserKeys(String userId) {
-        byte[] body = mailbox.findRecordBody(userId);
-        ObjectNode object = body == null ? null : body.length == 0 ? JsonFields.createObject() : Json.parseObject(body);
-        try {
-            return object == null ? null : validateRecord(userId, new JsonFields(object));
-        } catch (MatrixException _) {
+        return mailbox.hasRecord(userId) ? findUserKeys(userId, mailbox.findPatchBody(userId)) : null;
+}
+
+/** Returns the replicated record with {@code patchBody} applied, or null if either is malformed. */
+@Nullable
+UserKeys findUserKeys(String userId, byte @Nullable [] patchBody) {
+try {
+JsonFields record = parseBody(mailbox.findRecordBody(userId));
+new UserKeys(record.object()).applyPatch(parseBody(patchBody));
+return validateRecord(userId, record);
+} catch (MatrixException _) {
             return null;
         }
     }
@@ -146,7 +152,13 @@ final class RemoteKeys {
                 });
     }
 
-    private static UserKeys validateRecord(String userId, JsonFields record) {
+    private static JsonFields parseBody(byte @Nullable [] body) {
+ObjectNode object = body == null || body.length == 0 ? JsonFields.createObject() : Json.parseObject(body);
+if (object == null) { throw MatrixException.createBadJsonError("the record is no JSON object"); }
+return new JsonFields(object);
+}
+
+private static UserKeys validateRecord(String userId, JsonFields record) {
         JsonFields devices = record.getObjectOrEmpty(UserKeys.DEVICE_KEYS);
         for (String deviceId : devices.object().propertyNames()) {
             KeyUploadEndpoint.validateIdentity(
