@@ -18,7 +18,7 @@ import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Tells clients what this server offers, and that push is not part of it. */
+/** Tells clients what this server offers. */
 final class CapabilityEndpoints {
     private static final int LATEST_MINOR_VERSION = 12;
 
@@ -44,16 +44,7 @@ final class CapabilityEndpoints {
                                 .collect(Collectors.joining(",")));
         routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(capabilities));
 
-        routes.addRoute(
-                "GET",
-                "/pushrules/",
-                (_, session) -> Response.fromJson(Map.of("global", PushRules.createRuleSet(session.userId()))));
-        routes.addRoute(
-                "GET",
-                "/pushrules/global/",
-                (_, session) -> Response.fromJson(PushRules.createRuleSet(session.userId())));
-        routes.addRoute("GET", "/pushers", (_, _) -> Response.fromJson(Map.of("pushers", List.of())));
-        routes.addRoute("POST", "/pushers/set", (_, _) -> refuseFeature("push notifications"));
+        
 
         // After a 404, Element repeats these requests or shows an error in its settings.
         routes.addRoute("GET", "/account/3pid", (_, _) -> Response.fromJson(Map.of("threepids", List.of())));

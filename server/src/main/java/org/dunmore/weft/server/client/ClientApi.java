@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.server.client.userdata.PushRuleEndpoints;
+import org.dunmore.weft.server.client.pusher.PushApi;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -144,6 +146,8 @@ public final class ClientApi {
                         this::getView)
                 .startChecks();
         timeline.setSyncExtension(keys.getSyncExtension());
+new PushRuleEndpoints(accountData).addRoutes(routes);
+PushApi.startPushing(context, routes, devices, timeline.getServices(), keys.getSyncExtension()::withholdsRoom);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import org.dunmore.weft.server.client.push.PushRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
@@ -90,4 +91,7 @@ record UserData(
     public boolean isInviteDeclined(String userId, Room room) {
         return memberships.isInviteDeclined(userId, room);
     }
+
+@Override
+public PushRules getPushRules(String userId) { return accountData.getPushRules(userId); }
 }

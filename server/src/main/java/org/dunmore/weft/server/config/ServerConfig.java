@@ -110,6 +110,7 @@ public record ServerConfig(
      * @param trustedProxies the peers whose {@code X-Forwarded-For} header names the client's address
      * @param publicUrl empty to derive it from each request
      * @param maxEncryptedMembers the limit on the joined and invited users of an encrypted room; 0 refuses encryption
+     * @param pushGateways the base URLs to which pushers may send
      * @param tls null for plain HTTP
      */
     public record Client(
@@ -119,7 +120,7 @@ public record ServerConfig(
             Set<InetAddress> trustedProxies,
             String publicUrl,
             RoomVersion defaultRoomVersion,
-            int maxEncryptedMembers,
+            int maxEncryptedMembers, List<String> pushGateways,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
         public static final int DEFAULT_MAX_ENCRYPTED_MEMBERS = 250;
@@ -134,6 +135,7 @@ public record ServerConfig(
                     readPublicUrl(table),
                     readRoomVersion(table),
                     table.getCount("max_encrypted_members", "users", DEFAULT_MAX_ENCRYPTED_MEMBERS, 4096),
+table.getStrings("push_gateways", "https://ntfy.example.org").stream().map(url -> parseBaseUrl(table, "push_gateways", url)).toList(),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),
@@ -143,9 +145,12 @@ public record ServerConfig(
 
         private static String readPublicUrl(TomlTable table) {
             String url = table.getString("public_url", "");
-            if (!url.isEmpty() && !url.matches("https?://[^\\s/?#@]+(/[^\\s?#]*)?")) {
-                throw table.createError(
-                        "public_url", "expected a URL such as \"https://chat.example.org\", found \"" + url + "\"");
+            return url.isEmpty() ? url : parseBaseUrl(table, "public_url", url);
+}
+
+private static String parseBaseUrl(TomlTable table, String key, String url) {
+if (!url.matches("https?://[^\\s/?#@]+(/[^\\s?#]*)?")) {
+                throw table.createError(key, "expected a URL such as \"https://chat.example.org\", found \"" + url + "\"");
             }
             return url.replaceFirst("/+$", "");
         }

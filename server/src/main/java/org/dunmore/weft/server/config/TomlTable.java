@@ -170,7 +170,7 @@ final class TomlTable {
         return new ConfigException(file + ": " + namePrefix + key + ": " + problem);
     }
 
-    private List<String> getStrings(String key, String exampleElement) {
+    List<String> getStrings(String key, String exampleElement) {
         JsonNode array = getValue(
                 key,
                 value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),

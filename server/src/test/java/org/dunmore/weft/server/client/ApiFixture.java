@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +64,7 @@ final class ApiFixture implements TimeSource, CommitGate {
 
     InetAddress clientAddress = InetAddress.getLoopbackAddress();
     boolean storageAvailable = true;
+List<String> pushGateways = List.of();
     RoomRegistry rooms;
     ClientApi api;
 
@@ -125,7 +127,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 Set.of(),
                 "",
                 RoomVersion.WEFT_2,
-                ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS,
+                ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS, pushGateways,
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);

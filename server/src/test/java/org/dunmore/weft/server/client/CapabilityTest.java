@@ -33,10 +33,10 @@ class CapabilityTest {
     }
 
     @Test
-    void pushIsDeclaredAbsent() {
+    void noPushGatewayIsAllowedByDefault() {
         amal.get("/.well-known/matrix/client").assertBody("{'m.homeserver':{'base_url':'http://a.test'}}");
         amal.get("/pushers").assertBody("{'pushers':[]}");
-        amal.post("/pushers/set", "{}").assertError(403, "M_FORBIDDEN");
+        amal.post("/pushers/set", "{'kind':'http','app_id':'a','pushkey':'k','data':{'url':'https://push.test/_matrix/push/v1/notify'}}").assertError(403, "M_FORBIDDEN");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.Request;
@@ -31,7 +32,7 @@ class PublicUrlTest {
             head.headers().add(parts[0], parts[1]);
         }
         var config = new ServerConfig.Client(
-                null, null, false, isTrusted ? Set.of(proxy) : Set.of(), setting, null, 0, null);
+                null, null, false, isTrusted ? Set.of(proxy) : Set.of(), setting, null, 0, List.of(), null);
 
         assertThat(PublicUrl.getUrl(config, new Request(head, new byte[0], proxy)))
                 .isEqualTo(expected);

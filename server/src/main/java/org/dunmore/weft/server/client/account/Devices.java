@@ -168,8 +168,8 @@ public final class Devices {
     }
 
     /** Sets the callback for the user ID and the device ID of each device that this server deletes. */
-    public void setDeletionListener(BiConsumer<String, String> listener) {
-        deletionListener = listener;
+    public void addDeletionListener(BiConsumer<String, String> listener) {
+        deletionListener = deletionListener.andThen(listener);
     }
 
     public List<String> listDeviceIds(String userId) {

@@ -103,7 +103,7 @@ public final class JsonTable {
         ObjectNode mergeValues(ObjectNode preferred, ObjectNode other, boolean authored);
     }
 
-    private static String[] decodeKey(byte[] key) {
+    public static String[] decodeKey(byte[] key) {
         ByteReader reader = new ByteReader(key, 1, key.length);
         List<String> parts = new ArrayList<>();
         while (reader.getRemaining() > 0) {

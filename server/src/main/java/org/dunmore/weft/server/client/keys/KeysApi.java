@@ -48,7 +48,7 @@ public final class KeysApi {
         remoteQueries.addHandler(RemoteKeys.CLAIM_QUERY, queries::answerRemoteClaim);
         localKeys.addChangeListener(userId -> context.gateway().getMailbox().invalidateRecord(userId));
         localKeys.addChangeListener(changes::handleKeyChange);
-        devices.setDeletionListener((userId, deviceId) -> {
+        devices.addDeletionListener((userId, deviceId) -> {
             DeviceAddress device = new DeviceAddress(userId, deviceId);
             localKeys.deleteDeviceKeys(device);
             oneTimeKeys.deleteKeys(device);

@@ -1,166 +1,134 @@
 package org.dunmore.weft.server.client.push;
 
-import java.util.List;
+import java.io.IOException;
 import java.util.Map;
+import java.io.InputStream;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.io.UncheckedIOException;
+import tools.jackson.databind.node.ArrayNode;
 import java.util.stream.Stream;
-import org.dunmore.weft.server.client.push.PushCondition.HasTwoMembers;
-import org.dunmore.weft.server.client.push.PushCondition.HasValue;
-import org.dunmore.weft.server.client.push.PushCondition.Matches;
-import org.dunmore.weft.server.client.push.PushCondition.MayNotifyRoom;
-import org.dunmore.weft.server.client.push.PushCondition.NamesUser;
-import org.dunmore.weft.server.client.push.PushCondition.Property;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.BooleanNode;
-import tools.jackson.databind.node.StringNode;
-
+import org.dunmore.weft.core.event.RoomId;
+import tools.jackson.databind.JsonNode;
+import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.core.codec.Json;
+import java.util.ArrayList;
+import tools.jackson.databind.node.ObjectNode;
+import org.dunmore.weft.server.client.common.JsonFields;
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 /**
- * The predefined push rules of the Matrix specification. This server sends no push notifications. It evaluates the rules
- * for the unread counts, and publishes them, because without them a client neither alerts its user nor highlights a mention.
+ * The push rules of one user (docs/push.md). Only the user's changes are stored: by kind, an array of the user's own rules
+ * and of the changed properties of predefined ones.
  */
 public final class PushRules {
-    private static final String NOTIFY = "notify";
-    private static final Map<String, String> SOUND = Map.of("set_tweak", "sound", "value", "default");
-    private static final Map<String, String> RING = Map.of("set_tweak", "sound", "value", "ring");
-    private static final Map<String, String> HIGHLIGHT = Map.of("set_tweak", "highlight");
+    public static final String EVENT_TYPE = "m.push_rules";
+    public static final String RULE_ID = "rule_id";
 
-    private static final List<Rule> OVERRIDE_RULES = List.of(
-            createRule("master", List.of()),
-            createRule("suppress_notices", List.of(), matchPattern("content.msgtype", "m.notice")),
-            createRule(
-                    "invite_for_me",
-                    List.of(NOTIFY, SOUND),
-                    matchType("m.room.member"),
-                    matchPattern("content.membership", "invite"),
-                    new NamesUser(new Property("state_key"), false)),
-            createRule("member_event", List.of(), matchType("m.room.member")),
-            createRule(
-                    "is_user_mention",
-                    List.of(NOTIFY, SOUND, HIGHLIGHT),
-                    new NamesUser(new Property("content.m\\.mentions.user_ids"), true)),
-            createRule(
-                    "is_room_mention",
-                    List.of(NOTIFY, HIGHLIGHT),
-                    new HasValue(new Property("content.m\\.mentions.room"), BooleanNode.TRUE),
-                    new MayNotifyRoom()),
-            createRule(
-                    "tombstone",
-                    List.of(NOTIFY, HIGHLIGHT),
-                    matchType("m.room.tombstone"),
-                    matchPattern("state_key", "")),
-            createRule("reaction", List.of(), matchType("m.reaction")),
-            createRule("room.server_acl", List.of(), matchType("m.room.server_acl"), matchPattern("state_key", "")),
-            createRule(
-                    "suppress_edits",
-                    List.of(),
-                    new HasValue(new Property("content.m\\.relates_to.rel_type"), StringNode.valueOf("m.replace"))));
+    private static final String PREDEFINED_JSON = readPredefinedJson();
+    private static final PushRule MUTE_RULE = new PushRule(List.of(), PushActions.NONE);
+    private static final List<PushRule> PREDEFINED_RULES = parseRules(JsonFields.createObject(), RuleKind.values());
+    private static final List<PushRule> MENTION_RULES = Stream.concat(parseRules(JsonFields.createObject(), RuleKind.OVERRIDE).stream(), Stream.of(MUTE_RULE)).toList();
+    private static final List<PushCondition.NamesUser> USER_CONDITIONS = PREDEFINED_RULES.stream().flatMap(rule -> rule.conditions().stream())
+        .filter(PushCondition.NamesUser.class::isInstance).map(PushCondition.NamesUser.class::cast).toList();
+    private static final int MAX_CACHED_ROOMS = 64;
 
-    private static final List<Rule> UNDERRIDE_RULES = List.of(
-            createRule("call", List.of(NOTIFY, RING), matchType("m.call.invite")),
-            createRule(
-                    "encrypted_room_one_to_one",
-                    List.of(NOTIFY, SOUND),
-                    new HasTwoMembers(),
-                    matchType("m.room.encrypted")),
-            createRule("room_one_to_one", List.of(NOTIFY, SOUND), new HasTwoMembers(), matchType("m.room.message")),
-            createRule("message", List.of(NOTIFY), matchType("m.room.message")),
-            createRule("encrypted", List.of(NOTIFY), matchType("m.room.encrypted")));
+    public static final RoomRules PREDEFINED = new RoomRules(PREDEFINED_RULES, RoomRules.Mode.PREDEFINED);
+    public static final PushRules UNCHANGED = new PushRules(JsonFields.createObject(), 0);
 
-    /** In the order of their priority. */
-    private static final List<Rule> ENABLED_RULES = Stream.concat(OVERRIDE_RULES.stream(), UNDERRIDE_RULES.stream())
-            .filter(Rule::isEnabled)
-            .toList();
-
-    private static final List<NamesUser> USER_CONDITIONS = ENABLED_RULES.stream()
-            .flatMap(rule -> rule.conditions.stream())
-            .filter(NamesUser.class::isInstance)
-            .map(NamesUser.class::cast)
-            .toList();
+    private final List<PushRule> rules;
+    private final long streamPosition;
+    private final Map<RoomId, RoomRules> rulesByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /** What an event adds to a user's counts. A highlight is a notification too. */
-    public enum Outcome {
-        NONE,
-        NOTIFICATION,
-        HIGHLIGHT
+    public enum Outcome { NONE, NOTIFICATION, HIGHLIGHT }
+
+    /** Throws {@code MatrixException} if {@code changes} has a malformed rule. */
+    public PushRules(ObjectNode changes, long streamPosition) {
+        rules = parseRules(changes, RuleKind.values());
+        this.streamPosition = streamPosition;
     }
 
-    private record Rule(String name, List<Object> actions, List<PushCondition> conditions) {
-        /** A rule without conditions would match every event. */
-        boolean isEnabled() {
-            return !conditions.isEmpty();
-        }
+    /** Returns the position of the last change in the stream of account data, or 0. */
+    public long getStreamPosition() { return streamPosition; }
 
-        boolean matchesEvent(PushEvent event, @Nullable String userId) {
-            for (PushCondition condition : conditions) {
-                if (!condition.matchesEvent(event, userId)) {
-                    return false;
-                }
-            }
-            return true;
-        }
+    /** Returns the number of conditions other than those on the room. */
+public int countEventConditions() { return (int) rules.stream().flatMap(rule -> rule.conditions().stream()).filter(condition -> !(condition instanceof PushCondition.InRoom)).count(); }
 
-        Outcome getOutcome() {
-            if (actions.contains(HIGHLIGHT)) {
-                return Outcome.HIGHLIGHT;
-            }
-            return actions.contains(NOTIFY) ? Outcome.NOTIFICATION : Outcome.NONE;
-        }
-
-        Object toJson(String userId) {
-            return Map.of(
-                    "rule_id",
-                    ".m.rule." + name,
-                    "default",
-                    true,
-                    "enabled",
-                    isEnabled(),
-                    "conditions",
-                    conditions.stream()
-                            .map(condition -> condition.toJson(userId))
-                            .toList(),
-                    "actions",
-                    actions);
-        }
+public RoomRules selectForRoom(RoomId roomId) {
+        return streamPosition == 0 ? PREDEFINED : rulesByRoom.computeIfAbsent(roomId, _ -> computeRoomRules(roomId.toString()));
     }
 
-    private PushRules() {}
-
-    public static Map<String, List<Object>> createRuleSet(String userId) {
-        return Map.of(
-                "override",
-                        OVERRIDE_RULES.stream().map(rule -> rule.toJson(userId)).toList(),
-                "content", List.of(),
-                "room", List.of(),
-                "sender", List.of(),
-                "underride",
-                        UNDERRIDE_RULES.stream()
-                                .map(rule -> rule.toJson(userId))
-                                .toList());
-    }
-
-    /** Applies the first matching rule. A null {@code userId} stands for any user outside {@link #streamNamedUsers}. */
-    public static Outcome evaluateRules(PushEvent event, @Nullable String userId) {
-        for (Rule rule : ENABLED_RULES) {
-            if (rule.matchesEvent(event, userId)) {
-                return rule.getOutcome();
+    /** Returns the predefined rules with {@code changes} applied, as clients read them. */
+    public static ObjectNode renderRuleSet(ObjectNode changes, String userId) {
+        ObjectNode ruleSet = (ObjectNode) Json.MAPPER.readTree(PREDEFINED_JSON.replace('"' + PushCondition.USER_PLACEHOLDER + '"', Json.MAPPER.writeValueAsString(userId)));
+        for (RuleKind kind : RuleKind.values()) {
+            ArrayNode rules = ruleSet.withArrayProperty(kind.getJsonName());
+            // Only the master rule precedes the user's own.
+            int insertionIndex = kind == RuleKind.OVERRIDE ? 1 : 0;
+            for (JsonFields change : new JsonFields(changes).getObjects(kind.getJsonName())) {
+                String ruleId = change.getString(RULE_ID);
+                if (!isPredefinedId(ruleId)) { rules.insert(insertionIndex++, change.object()); }
+                else if (rules.path(findRuleIndex(rules, ruleId)) instanceof ObjectNode rule) { rule.setAll(change.object()); }
             }
         }
-        return Outcome.NONE;
+        return ruleSet;
     }
 
-    /** Returns the users whose outcome for {@code event} may exceed that of everyone else, with repetitions. */
+    public static boolean isPredefinedId(String ruleId) { return ruleId.startsWith("."); }
+
+    /** Returns -1 if {@code rules} has no such rule. */
+    public static int findRuleIndex(JsonNode rules, String ruleId) {
+        return IntStream.range(0, rules.size()).filter(index -> rules.get(index).get(RULE_ID).stringValue().equals(ruleId)).findFirst().orElse(-1);
+    }
+
+    /** Returns the users whose predefined outcome for {@code event} may exceed that of everyone else, with repetitions. */
     public static Stream<String> streamNamedUsers(PushEvent event) {
         return USER_CONDITIONS.stream().flatMap(condition -> condition.streamNamedUsers(event));
     }
 
-    private static Rule createRule(String name, List<Object> actions, PushCondition... conditions) {
-        return new Rule(name, actions, List.of(conditions));
+    /** Adds to {@code changes} a copy for {@code successorId} of each rule whose ID is {@code roomId}, and returns whether it added any. */
+    public static boolean copyRoomRules(ObjectNode changes, String roomId, String successorId) {
+        boolean isChanged = false;
+        for (JsonNode rules : changes) {
+            int index = findRuleIndex(rules, roomId);
+            if (index >= 0 && findRuleIndex(rules, successorId) < 0) {
+                ((ArrayNode) rules).insert(index, Json.MAPPER.readTree(rules.get(index).toString().replace(roomId, successorId)));
+                isChanged = true;
+            }
+        }
+        return isChanged;
     }
 
-    private static PushCondition matchType(String type) {
-        return matchPattern("type", type);
+    private RoomRules computeRoomRules(String roomId) {
+        List<PushRule> selected = new ArrayList<>();
+        for (PushRule rule : rules) {
+            PushRule roomRule = rule.selectForRoom(roomId);
+            if (roomRule != null) {
+                selected.add(roomRule.equals(rule) ? rule : roomRule);
+                if (roomRule.conditions().isEmpty()) { break; }
+            }
+        }
+        if (selected.equals(PREDEFINED_RULES)) { return PREDEFINED; }
+        if (selected.stream().allMatch(rule -> rule.actions().outcome() == Outcome.NONE)) { return new RoomRules(List.of(), RoomRules.Mode.MUTED); }
+        return new RoomRules(selected, selected.equals(MENTION_RULES) ? RoomRules.Mode.MENTIONS_ONLY : RoomRules.Mode.CUSTOM);
     }
 
-    private static PushCondition matchPattern(String key, String pattern) {
-        return new Matches(new Property(key), pattern);
+    private static List<PushRule> parseRules(ObjectNode changes, RuleKind... kinds) {
+        JsonFields ruleSet = new JsonFields(renderRuleSet(changes, PushCondition.USER_PLACEHOLDER));
+        List<PushRule> enabledRules = new ArrayList<>();
+        for (RuleKind kind : kinds) {
+            for (JsonFields fields : ruleSet.getObjects(kind.getJsonName())) {
+                PushRule rule = PushRule.parseRule(kind, fields);
+                if (fields.getBoolean("enabled", true)) { enabledRules.add(rule); }
+            }
+        }
+        return enabledRules;
+    }
+
+    private static String readPredefinedJson() {
+        try (InputStream input = requireNonNull(PushRules.class.getResourceAsStream("predefined-rules.json"))) {
+            return new String(input.readAllBytes(), UTF_8);
+        } catch (IOException e) { throw new UncheckedIOException(e); }
     }
 }

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.render;
 
+import org.dunmore.weft.server.client.push.PushRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
@@ -40,7 +41,9 @@ public interface UserDataSource {
     /** Returns what receipts that {@link #getReadMarkers} no longer lists cover of the threads with {@code threadRoots}. */
     List<ReadMarker> getArchivedMarkers(String userId, Room room, IntStream threadRoots);
 
-    boolean isForgotten(String userId, Room room);
+    PushRules getPushRules(String userId);
+
+boolean isForgotten(String userId, Room room);
 
     /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
     boolean isInviteDeclined(String userId, Room room);

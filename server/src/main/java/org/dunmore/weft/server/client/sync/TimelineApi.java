@@ -154,7 +154,9 @@ public final class TimelineApi {
         return new LevelEdits(store, services.mergedLevels(), services.deliveredLevels());
     }
 
-    public RoomView getView(Room room) {
+    public TimelineServices getServices() { return services; }
+
+public RoomView getView(Room room) {
         return services.views().getView(room);
     }
 }

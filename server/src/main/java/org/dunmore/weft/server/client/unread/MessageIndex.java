@@ -216,8 +216,8 @@ public final class MessageIndex {
         if (targetPosition >= 0) {
             block.redactionTargets.put(block.length, targetPosition);
         }
-        PushEvent pushEvent = PushEvent.fromBody(body, () -> mayMentionRoom(event));
-        PushRules.Outcome outcome = PushRules.evaluateRules(pushEvent, null);
+        PushEvent pushEvent = PushEvent.fromEvent(room, event, body);
+        PushRules.Outcome outcome = PushRules.PREDEFINED.evaluateRules(pushEvent, null).outcome();
         IntList mentions = listMentions(pushEvent, outcome);
         int rootPosition = !event.isState() && isMessageType(body.type()) ? findThreadRoot(event, body) : NO_MESSAGE;
         boolean isMessage = rootPosition != NO_MESSAGE;
@@ -259,7 +259,7 @@ public final class MessageIndex {
                 .distinct()
                 .limit(MAX_MENTIONS_PER_MESSAGE)
                 .forEach(userId -> {
-                    PushRules.Outcome outcome = PushRules.evaluateRules(event, userId);
+                    PushRules.Outcome outcome = PushRules.PREDEFINED.evaluateRules(event, userId).outcome();
                     if (outcome != commonOutcome) {
                         int userIndex = requireNonNull(room.getStateGraph().findUser(userId))
                                 .index();
@@ -271,10 +271,10 @@ public final class MessageIndex {
     }
 
     /** Returns whether the arrival of {@code event} may change the counts of {@code userId}. */
-    public boolean mayChangeCounts(StoredEvent event, String userId) {
+    public boolean mayChangeCounts(StoredEvent event, String userId, PushRules rules) {
         return isMessageType(event.getType())
                 || event.getType().equals(EventTypes.REDACTION)
-                || PushRules.evaluateRules(PushEvent.fromBody(event.getBody(), () -> mayMentionRoom(event)), userId)
+                || rules.selectForRoom(room.getId()).evaluateRules(PushEvent.fromEvent(room, event, event.getBody()), userId).outcome()
                         != PushRules.Outcome.NONE;
     }
 
@@ -291,13 +291,7 @@ public final class MessageIndex {
         return rootPosition == NO_MESSAGE ? ReadMarker.MAIN_TIMELINE : rootPosition;
     }
 
-    private boolean mayMentionRoom(StoredEvent event) {
-        StateGraph graph = room.getStateGraph();
-        PowerLevels levels = LevelDocument.storesDeltas(room)
-                ? room.getState(event.getFrontierBefore()).getPowerLevels()
-                : graph.getPowerLevels(graph.getStateEvent(event.getFrontierBefore(), EventTypes.POWER_LEVELS, ""));
-        return levels.getUserLevel(event.getSender()) >= levels.getTable().getRoomMentionLevel();
-    }
+    
 
     private int findTargetPosition(EventBody body) {
         EventId targetId = Contents.findRedactedId(body);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.unread;
 
+import org.dunmore.weft.server.client.push.RoomRules;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -25,7 +26,8 @@ public final class UnreadCount {
     private static final int MAX_LISTED_THREADS = 100;
 
     private final List<ReadMarker> markers;
-    private final int joinPosition;
+    private final RoomRules rules;
+private final int joinPosition;
     private final long sealHash;
     private final int invalidationCount;
     private final int restoredCount;
@@ -63,7 +65,8 @@ public final class UnreadCount {
     public UnreadCount(RoomReader reader, MessageIndex messages, int endPosition, @Nullable UnreadCount previous) {
         this.endPosition = endPosition;
         markers = reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0);
-        joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
+        rules = reader.services().userData().getPushRules(reader.viewer().userId()).selectForRoom(reader.getRoom().getId());
+joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();
         restoredCount = messages.getRedactedMessages().getRestoredCount();
@@ -75,7 +78,8 @@ public final class UnreadCount {
         }
         if (previous != null
                 && previous.joinPosition == joinPosition
-                && previous.sealHash == sealHash
+                && previous.rules.hasSameRules(rules)
+&& previous.sealHash == sealHash
                 && previous.restoredCount == restoredCount) {
             readEndPosition = Math.max(readEndPosition, previous.readEndPosition);
             lastHiddenPosition = previous.lastHiddenPosition;
@@ -87,7 +91,7 @@ public final class UnreadCount {
                 countsByThreadRoot.putAll(previous.countsByThreadRoot);
             }
         }
-        position = Math.max(position, readEndPosition);
+        position = Math.max(position, rules.getMode() == RoomRules.Mode.MUTED ? endPosition : readEndPosition);
     }
 
     /** Returns whether a message asks that the earlier ones stay unread for its sender. */
@@ -152,11 +156,10 @@ public final class UnreadCount {
                 .index();
         int flaggedIndex = userIndex | MessageBlock.KEEPS_UNREAD_FLAG;
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
-        BitSet highlights = block.findMentions(userIndex, MessageBlock.HIGHLIGHT_FLAG);
-        BitSet counted = block.findMentions(userIndex, 0);
-        BitSet notices = (BitSet) block.notices.clone();
-        notices.andNot(counted);
-        counted.or(block.messages);
+        UserBlock userBlock = UserBlock.applyRules(reader, rules, block, userIndex, position, blockEnd);
+BitSet highlights = userBlock.highlights();
+BitSet counted = userBlock.counted();
+BitSet notices = userBlock.notices();
         boolean isVisible =
                 reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY

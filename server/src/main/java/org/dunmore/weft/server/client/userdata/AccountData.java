@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.userdata;
 
+import java.util.Objects;
+import org.dunmore.weft.server.client.push.PushRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +33,11 @@ public final class AccountData {
 
     private static final String TAG_TYPE = "m.tag";
     private static final String DIRECT_TYPE = "m.direct";
-    private static final String GLOBAL_SCOPE = "";
+    static final String GLOBAL_SCOPE = "";
     private static final int MAX_ENTRIES_PER_USER = 4096;
     private static final int MAX_CONTENT_BYTES = 32 << 10;
+private static final int MAX_PUSH_RULE_BYTES = 96 << 10;
+private static final int MAX_CACHED_RULE_SETS = 4096;
     /** An initial sync holds all of a user's entries in the heap. */
     private static final int MAX_BYTES_PER_USER = 1 << 20;
 
@@ -50,7 +54,9 @@ public final class AccountData {
     /** Lets a sync skip the store if the user changed nothing. */
     private final Map<String, Usage> usagesByUser = new LruMap<>(MAX_CACHED_USERS);
 
-    /** The greatest stream position and the total size of a user's entries. */
+    private final Map<String, PushRules> pushRulesByUser = new LruMap<>(MAX_CACHED_RULE_SETS);
+
+/** The greatest stream position and the total size of a user's entries. */
     private record Usage(long latestPosition, int byteCount) {}
 
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
@@ -93,7 +99,7 @@ public final class AccountData {
                     ObjectNode stamp =
                             positions.find(userId, scope, entry.get("type").stringValue());
                     if (getPosition(stamp != null ? stamp : entry) > sincePosition) {
-                        events.add(renderEvent(entry));
+                        events.add(renderEvent(expandEntry(userId, entry)));
                     }
                 },
                 userId,
@@ -101,7 +107,18 @@ public final class AccountData {
         return events;
     }
 
-    /** Marks {@code roomId} as the user's room for server notices, as far as the quota permits. */
+    public PushRules getPushRules(String userId) {
+return pushRulesByUser.computeIfAbsent(userId, _ -> {
+ObjectNode changes = readPushRuleChanges(userId);
+return changes.isEmpty() ? PushRules.UNCHANGED : new PushRules(changes, getPosition(Objects.requireNonNullElseGet(positions.find(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE), JsonFields::createObject)));
+});
+}
+
+ObjectNode readPushRuleChanges(String userId) {
+return Objects.requireNonNullElseGet(findContent(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE), JsonFields::createObject);
+}
+
+/** Marks {@code roomId} as the user's room for server notices, as far as the quota permits. */
     public void tagNoticeRoom(String userId, RoomId roomId) {
         ObjectNode content = JsonFields.createObject();
         content.putObject("tags").putObject("m.server_notice");
@@ -117,14 +134,16 @@ public final class AccountData {
         }
     }
 
-    /** Gives {@code successorId} the user's tags of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
+    /** Gives {@code successorId} the user's tags and push rules of {@code roomId}, and its entries in {@code m.direct}, as far as the quota permits. */
     public void copyRoomSettings(String userId, RoomId roomId, RoomId successorId) {
         ObjectNode tags = entries.find(userId, roomId.toString(), TAG_TYPE);
         ObjectNode direct = entries.find(userId, GLOBAL_SCOPE, DIRECT_TYPE);
         if (tags != null && !entries.contains(userId, successorId.toString(), TAG_TYPE)) {
             storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
         }
-        if (direct != null) {
+        ObjectNode ruleChanges = readPushRuleChanges(userId);
+if (PushRules.copyRoomRules(ruleChanges, roomId.toString(), successorId.toString())) { storeWithinQuota(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE, ruleChanges); }
+if (direct != null) {
             ObjectNode content = direct.withObjectProperty("content").deepCopy();
             for (JsonNode value : content) {
                 List<String> roomIds =
@@ -148,7 +167,7 @@ public final class AccountData {
     }
 
     void storeEntry(String userId, String scope, String type, ObjectNode content) {
-        JsonFields.requireSize("the account data", JsonFields.serializeValue(content), MAX_CONTENT_BYTES);
+        JsonFields.requireSize("the account data", JsonFields.serializeValue(content), type.equals(PushRules.EVENT_TYPE) ? MAX_PUSH_RULE_BYTES : MAX_CONTENT_BYTES);
         ObjectNode replaced = entries.find(userId, scope, type);
         if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
@@ -172,7 +191,8 @@ public final class AccountData {
 
     private void publishChange(String userId, String scope, String type, long position) {
         positions.put(JsonFields.createObject().put("position", position), userId, scope, type);
-        changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));
+        if (type.equals(PushRules.EVENT_TYPE)) { pushRulesByUser.remove(userId); }
+changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));
     }
 
     private Response getEntry(Request request, Session session) {
@@ -183,13 +203,13 @@ public final class AccountData {
         if (entry == null) {
             throw MatrixException.createNotFoundError("the user has no account data of this type");
         }
-        return Response.fromJson(entry.get("content"));
+        return Response.fromJson(expandEntry(session.userId(), entry).get("content"));
     }
 
     private Response putEntry(Request request, Session session) {
         String userId = SessionRouter.requireOwnUserId(request, session);
         String type = JsonFields.requireMaxBytes("type", request.getPathParameter("type"), Identifiers.MAX_BYTES);
-        if (type.equals(FULLY_READ_TYPE) || type.equals("m.push_rules")) {
+        if (type.equals(FULLY_READ_TYPE) || type.equals(PushRules.EVENT_TYPE)) {
             throw new MatrixException(405, "M_BAD_JSON", "the server controls account data of type " + type);
         }
         storeEntry(
@@ -240,7 +260,12 @@ public final class AccountData {
         });
     }
 
-    private static byte[] renderEvent(ObjectNode entry) {
+    /** Replaces the stored changes of push rules with the whole rule set. */
+private static ObjectNode expandEntry(String userId, ObjectNode entry) {
+return entry.get("type").stringValue().equals(PushRules.EVENT_TYPE) ? entry.set("content", JsonFields.createObject().set("global", PushRules.renderRuleSet(entry.withObjectProperty("content"), userId))) : entry;
+}
+
+private static byte[] renderEvent(ObjectNode entry) {
         return JsonFields.serializeValue(JsonFields.createObject().setAll(entry).retain("type", "content"));
     }
 

@@ -1,0 +1,125 @@
+package org.dunmore.weft.server.client.pusher;
+
+import java.util.Map;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.HashMap;
+import org.dunmore.weft.federation.admission.Backoff;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.server.ServerContext;
+import java.util.function.Predicate;
+import tools.jackson.databind.node.ObjectNode;
+/** Sends the {@link PendingPushes}: one at a time for each pusher, whose rooms take turns, and each at least once. */
+final class PushSender {
+    static final long POLL_MILLIS = 250;
+    private static final long MIN_RETRY_MILLIS = 250;
+    private static final long MAX_RETRY_MILLIS = 60_000;
+
+    private final ServerContext context;
+    private final Pushers pushers;
+    private final Notifications notifications;
+    private final RoomGaps gaps;
+    private final Predicate<Room> awaitsKeys;
+    private final PendingPushes pending;
+    private final Map<String, PushGateway> gatewaysByUrl = new HashMap<>();
+    private final Map<Pusher.Key, PusherQueue> queues = new HashMap<>();
+
+    PushSender(ServerContext context, Pushers pushers, Notifications notifications, RoomGaps gaps, Predicate<Room> awaitsKeys) {
+        this.context = context; this.pushers = pushers; this.notifications = notifications; this.gaps = gaps; this.awaitsKeys = awaitsKeys;
+        pending = new PendingPushes(context.store());
+    }
+
+    void resumeQueues() { pending.visitRooms((key, roomId) -> openQueue(key).roomIds.add(roomId)); }
+
+    /** {@code lastId} replaces the room's pending event that is no highlight. */
+    void queueEvents(String userId, RoomId roomId, List<String> highlightIds, @Nullable String lastId) {
+        for (Pusher pusher : pushers.listPushers(userId)) {
+            pending.addEvents(pusher.getKey(), roomId, highlightIds, lastId);
+            SequencedSet<RoomId> roomIds = openQueue(pusher.getKey()).roomIds;
+            if (highlightIds.isEmpty()) { roomIds.add(roomId); } else { roomIds.addFirst(roomId); }
+        }
+    }
+
+    private PusherQueue openQueue(Pusher.Key key) {
+        return queues.computeIfAbsent(key, _ -> {
+            PusherQueue queue = new PusherQueue(key);
+            queue.scheduleTurn(0);
+            return queue;
+        });
+    }
+
+    /** While it is in {@link #queues}, it has exactly one timer, waiting task or request. */
+    private final class PusherQueue {
+        final SequencedSet<RoomId> roomIds = new LinkedHashSet<>();
+        private final Pusher.Key key;
+        private final Backoff backoff = new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+
+        PusherQueue(Pusher.Key key) { this.key = key; }
+
+        void scheduleTurn(long delayMillis) {
+            Runnable turn = () -> { var _ = context.commitGate().awaitDurable().thenRun(() -> context.eventLoop().execute(this::awaitGateway)); };
+            var _ = context.eventLoop().schedule(turn, delayMillis, TimeUnit.MILLISECONDS);
+        }
+
+        private void awaitGateway() {
+            Pusher pusher = pushers.findActivePusher(key);
+            if (!context.commitGate().isStorageAvailable()) {
+                scheduleTurn(POLL_MILLIS);
+            } else if (pusher == null) {
+                pending.deleteEvents(key);
+                queues.remove(key);
+            } else {
+                PushGateway gateway = gatewaysByUrl.computeIfAbsent(pusher.getUrl(), url -> new PushGateway(context, url));
+                gateway.submitTask(() -> sendNextEvent(gateway, pusher));
+            }
+        }
+
+        private void sendNextEvent(PushGateway gateway, Pusher pusher) {
+            if (!context.commitGate().isStorageAvailable() || !pusher.equals(pushers.findActivePusher(key))) {
+                scheduleTurn(0);
+                return;
+            }
+            for (int remainingCount = roomIds.size(); remainingCount > 0; remainingCount--) {
+                RoomId roomId = roomIds.removeFirst();
+                String highlightId = pending.findHighlightId(key, roomId);
+                String eventId = highlightId != null ? highlightId : pending.findLastId(key, roomId);
+                if (eventId != null) {
+                    roomIds.add(roomId);
+                    Room room = context.rooms().findRoom(roomId);
+                    if ((!gaps.pollGap(roomId) || highlightId != null) && (room == null || !awaitsKeys.test(room))) {
+                        sendEvent(gateway, pusher, roomId, eventId);
+                        return;
+                    }
+                }
+            }
+            if (roomIds.isEmpty()) { queues.remove(key); } else { scheduleTurn(POLL_MILLIS); }
+        }
+
+        private void sendEvent(PushGateway gateway, Pusher pusher, RoomId roomId, String eventId) {
+            ObjectNode request = notifications.renderRequest(pusher, roomId, EventId.parse(eventId));
+            if (request == null) {
+                finishEvent(roomId, eventId, PushGateway.Result.FINISHED);
+            } else {
+                var _ = gateway.postRequest(request, key.pushKey()).thenAccept(result -> finishEvent(roomId, eventId, result));
+            }
+        }
+
+        private void finishEvent(RoomId roomId, String eventId, PushGateway.Result result) {
+            if (result == PushGateway.Result.RETRY || !context.commitGate().isStorageAvailable()) {
+                long now = context.time().getMonotonicMillis();
+                backoff.recordFailure(now);
+                scheduleTurn(backoff.getEndMillis() - now);
+                return;
+            }
+            if (result == PushGateway.Result.REJECTED_KEY) { pushers.deletePusher(key); }
+            pending.removeEvent(key, roomId, eventId);
+            backoff.reset();
+            scheduleTurn(0);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package org.dunmore.weft.server.client.unread;
+
+import org.dunmore.weft.server.client.render.RoomReader;
+import java.util.BitSet;
+import org.dunmore.weft.server.client.push.PushRules;
+import org.dunmore.weft.server.client.push.PushEvent;
+import org.dunmore.weft.server.client.push.RoomRules;
+/** The offsets in a {@link MessageBlock} that count for one user. {@code counted} includes the other two. */
+record UserBlock(BitSet counted, BitSet notices, BitSet highlights) {
+    /** The result is exact only from {@code startPosition} to {@code endPosition}, which are within {@code block}. */
+    static UserBlock applyRules(RoomReader reader, RoomRules rules, MessageBlock block, int userIndex, int startPosition, int endPosition) {
+        BitSet counted = block.findMentions(userIndex, 0);
+        BitSet notices = (BitSet) block.notices.clone();
+        notices.andNot(counted);
+        counted.or(rules.getMode() == RoomRules.Mode.PREDEFINED ? block.messages : notices);
+        UserBlock result = new UserBlock(counted, notices, block.findMentions(userIndex, MessageBlock.HIGHLIGHT_FLAG));
+        if (rules.getMode() == RoomRules.Mode.CUSTOM) {
+            String userId = reader.viewer().userId();
+            for (int position = startPosition; position < endPosition; position++) {
+                PushEvent event = PushEvent.readEvent(reader.view(), position);
+                result.setOutcome(block, position % MessageBlock.CAPACITY, event == null || event.getSender().equals(userId) ? PushRules.Outcome.NONE : rules.evaluateRules(event, userId).outcome());
+            }
+        }
+        return result;
+    }
+
+    private void setOutcome(MessageBlock block, int offset, PushRules.Outcome outcome) {
+        notices.set(offset, outcome == PushRules.Outcome.NONE && block.notices.get(offset));
+        counted.set(offset, outcome != PushRules.Outcome.NONE || notices.get(offset));
+        highlights.set(offset, outcome == PushRules.Outcome.HIGHLIGHT);
+    }
+}

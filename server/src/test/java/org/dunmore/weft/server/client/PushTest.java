@@ -1,0 +1,247 @@
+package org.dunmore.weft.server.client;
+
+import java.io.IOException;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import java.net.InetSocketAddress;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import tools.jackson.databind.JsonNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.dunmore.weft.core.codec.Json;
+import org.junit.jupiter.api.Timeout;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.sun.net.httpserver.HttpServer;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+
+class PushTest {
+    private static final String RULES = "/pushrules/global/";
+    private static final String NOTIFY_PATH = "/_matrix/push/v1/notify";
+    private static final String HIGHLIGHT = "'actions':['notify',{'set_tweak':'highlight'}]";
+
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final ApiFixture remoteServer = new ApiFixture("b.test");
+    private final User amal = server.registerUser("amal");
+    private final User bo = server.registerUser("bo");
+    private final String roomId = amal.createRoom("{'preset':'public_chat','name':'Ward'}");
+    private final BlockingQueue<JsonNode> notifications = new LinkedBlockingQueue<>();
+    private volatile int gatewayStatus = 200;
+    private volatile String gatewayResponse = "{}";
+    private HttpServer gateway;
+    private int sentCount;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        gateway = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, NOTIFY_PATH, exchange -> {
+            int status = gatewayStatus;
+            byte[] response = gatewayResponse.getBytes(UTF_8);
+            notifications.add(Json.MAPPER.readTree(exchange.getRequestBody().readAllBytes()).withObjectProperty("notification").put("status", status));
+            exchange.sendResponseHeaders(status, response.length);
+            exchange.getResponseBody().write(response);
+            exchange.close();
+        });
+        gateway.start();
+        server.pushGateways = List.of("http://127.0.0.1:" + gateway.getAddress().getPort());
+        ApiFixture.runOnLoop(server::restartServer);
+        bo.joinRoom(roomId).assertOk();
+        setPusher(bo, NOTIFY_PATH, "").assertOk();
+    }
+
+    @AfterEach
+    void stopGateway() {
+        ApiFixture.runOnLoop(() -> server.storageAvailable = false);
+        gateway.stop(0);
+    }
+
+    @Test
+    void rulesAreOrderedEditedAndSynced() {
+        String token = bo.get("/sync").getString("next_batch");
+        for (String path : List.of("a", "b", "c?after=b", "d?before=b", "a")) {
+            bo.put(RULES + "content/" + path, "{'pattern':'x','actions':[]}").assertOk();
+        }
+        bo.delete(RULES + "content/b", "").assertOk();
+        bo.put(RULES + "override/.m.rule.master/enabled", "{'enabled':true}").assertOk();
+        bo.put(RULES + "content/a/actions", "{'actions':['notify']}").assertOk();
+        bo.get(RULES + "content/a").assertBody("{'rule_id':'a','pattern':'x','actions':['notify'],'default':false,'enabled':true}");
+        bo.get(RULES + "override/.m.rule.master/enabled").assertBody("{'enabled':true}");
+        JsonNode ruleSet = bo.get("/pushrules/").assertOk();
+        assertThat(ruleSet.at("/global/content").findValuesAsString("rule_id")).containsExactly("d", "c", "a");
+        assertThat(bo.get("/sync?since=" + token).assertOk().at("/account_data/events/0/content")).isEqualTo(ruleSet);
+    }
+
+    @Test
+    void malformedRulesAreRefused() {
+        bo.put(RULES + "content/a", "{'actions':[]}").assertError(400, "M_MISSING_PARAM");
+        bo.put(RULES + "room/a", "{'actions':['ring']}").assertError(400, "M_INVALID_PARAM");
+        bo.put(RULES + "other/a", "{'actions':[]}").assertError(400, "M_INVALID_PARAM");
+        bo.put(RULES + "room/a?before=b", "{'actions':[]}").assertError(404, "M_NOT_FOUND");
+        bo.put(RULES + "override/.m.rule.master/enabled", "{'enabled':1}").assertError(400, "M_BAD_JSON");
+        bo.delete(RULES + "override/.m.rule.master", "").assertError(400, "M_INVALID_PARAM");
+        bo.put(RULES + "override/a", "{'actions':[],'conditions':[" + "{'kind':'a'},".repeat(128) + "{'kind':'a'}]}").assertError(413, "M_TOO_LARGE");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            1 | Need BLOOD! | 'event_match','key':'content.body','pattern':'blood'
+            0 | bloodless   | 'event_match','key':'content.body','pattern':'blood'
+            1 | a bloody b  | 'event_match','key':'content.body','pattern':'bl?o*y'
+            0 | a bloodyb   | 'event_match','key':'content.body','pattern':'bl?o*y'
+            1 | 需要血液吗  | 'event_match','key':'content.body','pattern':'血液'
+            1 | x           | 'event_match','key':'sender','pattern':'@a*:a.test'
+            0 | x           | 'event_match','key':'sender','pattern':'amal'
+            0 | x           | 'event_match','key':'state_key','pattern':'*'
+            0 | x           | 'event_match','key':'room_id','pattern':'!other'
+            1 | x           | 'event_property_is','key':'content.body','value':'x'
+            0 | x           | 'event_property_contains','key':'content.body','value':'x'
+            1 | x           | 'room_member_count','is':'<3'
+            0 | x           | 'room_member_count','is':'>2'
+            1 | hello Bo    | 'contains_display_name'
+            0 | boat        | 'contains_display_name'
+            0 | x           | 'unknown'
+            """)
+    void countsFollowEachCondition(int highlightCount, String text, String condition) {
+        bo.put(RULES + "override/a", "{'conditions':[{'kind':" + condition + "}]," + HIGHLIGHT + "}").assertOk();
+        amal.sendText(roomId, text).assertOk();
+        assertCounts("", 1, highlightCount);
+    }
+
+    @Test
+    void changeOfTheRulesUpdatesTheCountsOfARunningClient() {
+        amal.sendText(roomId, "text").assertOk();
+        sendMention(amal);
+        String token = assertCounts("", 2, 1);
+        bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
+        token = assertCounts(token, 1, 1);
+        bo.put(RULES + "override/mute", "{'actions':[],'conditions':[{'kind':'event_match','key':'room_id','pattern':'" + roomId + "'}]}").assertOk();
+        token = assertCounts(token, 0, 0);
+        bo.delete(RULES + "override/mute", "").assertOk();
+        bo.delete(RULES + "room/" + roomId, "").assertOk();
+        assertCounts(token, 2, 1);
+    }
+
+    @Test
+    void gatewayGetsOnlyWhatTheRulesAndTheFormatSelect() throws InterruptedException {
+        amal.sendText(roomId, "first").assertOk();
+        JsonNode notification = takeNotification();
+        assertThat(Stream.of("/content/body", "/room_name", "/sender", "/devices/0/pushkey").map(path -> notification.at(path).stringValue())).containsExactly("first", "Ward", amal.id, "key");
+
+        setPusher(bo, NOTIFY_PATH, ",'format':'event_id_only'").assertOk();
+        bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
+        bo.put(RULES + "content/a", "{'pattern':'blood','actions':['notify']}").assertOk();
+        String eventId = amal.sendText(roomId, "blood").getString("event_id");
+        amal.sendText(roomId, "muted").assertOk();
+        bo.sendText(roomId, "blood").assertOk();
+        JsonNode second = takeNotification();
+        assertThat(second.get("event_id").stringValue()).isEqualTo(eventId);
+        assertThat(second.propertyNames()).doesNotContain("content", "sender");
+    }
+
+    @Test
+    void inviteIsPushed() throws InterruptedException {
+        String invitedRoomId = amal.createRoom("{'invite':['@bo:a.test']}");
+        JsonNode notification = takeNotification();
+        assertThat(notification.get("room_id").stringValue()).isEqualTo(invitedRoomId);
+        assertThat(notification.get("user_is_target").booleanValue()).isTrue();
+    }
+
+    @Test
+    void failedPushOutlastsARestartUnlessItIsReadOrRedacted() throws InterruptedException {
+        gatewayStatus = 503;
+        String readId = sendMention(amal);
+        String redactedId = sendMention(amal);
+        String eventId = sendMention(amal);
+        takeNotification();
+        bo.post("/rooms/" + roomId + "/receipt/m.read/" + readId, "{}").assertOk();
+        amal.put("/rooms/" + roomId + "/redact/" + redactedId + "/1", "{}").assertOk();
+        ApiFixture.runOnLoop(server::restartServer);
+        while (!takeNotification().get("event_id").stringValue().equals(eventId)) {
+            // Skips the failed attempts for the other two events.
+        }
+        gatewayStatus = 200;
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+    }
+
+    @Test
+    void gapGivesItsMentionsAndOneNotification() throws InterruptedException {
+        User cy = remoteServer.registerUser("cy");
+        remoteServer.pullFrom(server, roomId);
+        cy.joinRoom(roomId).assertOk();
+        List<String> mentionIds = new ArrayList<>();
+        String lastId = "";
+        for (int index = 0; index < 5000; index++) {
+            if (index % 2000 == 0) { mentionIds.add(sendMention(cy)); }
+            lastId = cy.sendText(roomId, "text").getString("event_id");
+        }
+        mentionIds.add(sendMention(cy));
+        server.pullFrom(remoteServer, roomId);
+        for (String mentionId : mentionIds) { assertThat(takeAcceptedId()).isEqualTo(mentionId); }
+        ApiFixture.runOnLoop(() -> server.nowMillis += 3000);
+        assertThat(takeAcceptedId()).isEqualTo(lastId);
+        String nextId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(nextId);
+    }
+
+    @Test
+    @Timeout(60)
+    void rejectedKeyDeletesItsPusher() throws InterruptedException {
+        gatewayResponse = "{\"rejected\":[\"key\"]}";
+        String eventId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+        while (!bo.get("/pushers").assertOk().get("pushers").isEmpty()) { ApiFixture.awaitScheduledTasks(10); }
+    }
+
+    @Test
+    void pusherNeedsAnAllowedUrlAndEndsWithItsLogin() {
+        for (String suffix : List.of("/other", "/.." + NOTIFY_PATH, NOTIFY_PATH + "?a")) { setPusher(bo, suffix, "").assertError(403, "M_FORBIDDEN"); }
+        setPusher(amal, NOTIFY_PATH, "").assertOk();
+        bo.get("/pushers").assertBody("{'pushers':[]}");
+        amal.post("/logout", "{}").assertOk();
+        ApiFixture.runOnLoop(() -> assertThat(server.store.listKeys(Table.PUSHERS.createKey())).isEmpty());
+    }
+
+    @Test
+    void rulesAndPushersReturnFromTheServerLog() {
+        bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
+        ApiFixture restored = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(new ApiFixture(server, server.addReplacedLog(server.store, new MemoryStore())))).join();
+        for (String path : List.of("/pushers", "/pushrules/")) {
+            assertThat(restored.new User(bo.id, bo.accessToken).get(path).assertOk()).isEqualTo(bo.get(path).assertOk());
+        }
+    }
+
+    private Reply setPusher(User user, String path, String dataProperties) {
+        return user.post("/pushers/set", "{'kind':'http','app_id':'app','pushkey':'key','app_display_name':'a','device_display_name':'d','lang':'en','data':{'url':'%s'%s}}".formatted(server.pushGateways.getFirst() + path, dataProperties));
+    }
+
+    private String sendMention(User sender) {
+        return sender.put("/rooms/" + roomId + "/send/m.room.message/" + sentCount++, "{'msgtype':'m.text','body':'x','m.mentions':{'user_ids':['@bo:a.test']}}").getString("event_id");
+    }
+
+    private JsonNode takeNotification() throws InterruptedException {
+        return requireNonNull(notifications.poll(30, TimeUnit.SECONDS), "the gateway got no request");
+    }
+
+    private String takeAcceptedId() throws InterruptedException {
+        JsonNode notification = takeNotification();
+        return notification.get("status").intValue() == 200 ? notification.get("event_id").stringValue() : takeAcceptedId();
+    }
+
+    /** Returns the next sync token. */
+    private String assertCounts(String token, int notificationCount, int highlightCount) {
+        JsonNode response = bo.get("/sync?since=" + token).assertOk();
+        JsonNode counts = response.at("/rooms/join").required(roomId).required("unread_notifications");
+        assertThat(List.of(counts.get("notification_count").intValue(), counts.get("highlight_count").intValue())).containsExactly(notificationCount, highlightCount);
+        return response.get("next_batch").stringValue();
+    }
+}
