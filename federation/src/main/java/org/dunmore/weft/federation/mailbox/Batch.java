@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param acknowledgedPosition that of the origin's last receipt, or 0. A destination that lacks it has lost data
  * @param generationSum the sum of the generations of both ends' keys. The batch is unusable once that sum is higher
  */
-record Batch(QueueId queueId, long position, long previousPosition, long payloadId, long acknowledgedPosition, long generationSum) {
+record Batch(
+        QueueId queueId,
+        long position,
+        long previousPosition,
+        long payloadId,
+        long acknowledgedPosition,
+        long generationSum) {
     /** Leaves space above any position that a peer names. */
     static final long MAX_POSITION = Long.MAX_VALUE - (Long.MAX_VALUE >> 4);
 
@@ -29,9 +35,11 @@ record Batch(QueueId queueId, long position, long previousPosition, long payload
         return readHeader(Signatures.openFields(signedBytes));
     }
 
-    Series getSeries() { return Series.fromPosition(queueId, position); }
+    Series getSeries() {
+        return Series.fromPosition(queueId, position);
+    }
 
-byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload) {
+    byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payload) {
         ByteWriter fields = writeHeader();
         byte[] header = fields.toByteArray();
         byte[] seed = Sha256.hash(new ByteWriter()
@@ -63,11 +71,18 @@ byte[] sealPayload(MailboxContext context, ServerKey recipientKey, byte[] payloa
     }
 
     private static Batch readHeader(ByteReader reader) {
-        Batch batch = new Batch(QueueId.read(reader), readPosition(reader), readPosition(reader), readPosition(reader), readPosition(reader), reader.readVarlong());
-if (batch.previousPosition >= batch.position) {
-throw new MalformedDataException("position " + batch.position + " does not exceed its predecessor " + batch.previousPosition);
-}
-return batch;
+        Batch batch = new Batch(
+                QueueId.read(reader),
+                readPosition(reader),
+                readPosition(reader),
+                readPosition(reader),
+                readPosition(reader),
+                reader.readVarlong());
+        if (batch.previousPosition >= batch.position) {
+            throw new MalformedDataException(
+                    "position " + batch.position + " does not exceed its predecessor " + batch.previousPosition);
+        }
+        return batch;
     }
 
     static long readPosition(ByteReader reader) {
@@ -82,6 +97,8 @@ return batch;
         return queueId.write(new ByteWriter())
                 .writeVarint(position)
                 .writeVarint(previousPosition)
-                .writeVarint(payloadId).writeVarint(acknowledgedPosition).writeVarint(generationSum);
+                .writeVarint(payloadId)
+                .writeVarint(acknowledgedPosition)
+                .writeVarint(generationSum);
     }
 }

@@ -31,7 +31,8 @@ final class BatchInbox {
     /** Takes a batch whose signature is verified. */
     BatchOutcome applyBatch(Batch batch, byte[] signedBytes) {
         String origin = batch.queueId().origin();
-        if (!BatchReceipt.isAcknowledged(store, batch.queueId(), batch.position()) && !BatchReceipt.isAcknowledged(store, batch.queueId(), batch.previousPosition())) {
+        if (!BatchReceipt.isAcknowledged(store, batch.queueId(), batch.position())
+                && !BatchReceipt.isAcknowledged(store, batch.queueId(), batch.previousPosition())) {
             return BatchOutcome.UNUSABLE;
         }
         boolean isNew = !hasNumber(origin, batch.payloadId());
@@ -49,7 +50,7 @@ final class BatchInbox {
             budget.spendTokens(now, Payloads.applyPayload(context, origin, payload));
             addNumber(origin, batch.payloadId());
         }
-        
+
         BatchReceipt.signReceipt(context.signatures(), batch).storeIfHighest(store);
         return isNew ? BatchOutcome.NEW : BatchOutcome.DUPLICATE;
     }

@@ -8,7 +8,7 @@ enum BatchOutcome {
     DUPLICATE(BatchResult.STORED),
     UNUSABLE(BatchResult.UNUSABLE),
     DEFERRED(BatchResult.RETRY),
-AFTER_LOSS(BatchResult.REPEAT);
+    AFTER_LOSS(BatchResult.REPEAT);
 
     final BatchResult result;
 

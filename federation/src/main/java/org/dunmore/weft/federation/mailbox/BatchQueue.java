@@ -1,15 +1,15 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.core.crypto.ServerCertificate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
@@ -22,8 +22,8 @@ abstract class BatchQueue {
     final MailboxContext context;
     final QueueId queueId;
     private final Table table;
-private final long startPosition;
-private final long endPosition;
+    private final long startPosition;
+    private final long endPosition;
     private final Alarm alarm;
     private final Map<Connection, QueueLink> links = new LinkedHashMap<>();
     private final HopSelector hopSelector;
@@ -31,8 +31,8 @@ private final long endPosition;
 
     /** {@code table} has a row for each batch, under the queue's ID and the batch's position. {@code endPosition} is exclusive. */
     BatchQueue(MailboxContext context, QueueId queueId, Table table, long startPosition, long endPosition) {
-this.startPosition = startPosition;
-this.endPosition = endPosition;
+        this.startPosition = startPosition;
+        this.endPosition = endPosition;
         this.context = context;
         this.queueId = queueId;
         this.table = table;
@@ -41,11 +41,11 @@ this.endPosition = endPosition;
     }
 
     /** Returns the signed batch at {@code position}, or null if it may not leave yet. The origin encrypts it to {@code recipient}. */
-abstract byte @Nullable [] readBatch(long position, @Nullable ServerCertificate recipient);
+    abstract byte @Nullable [] readBatch(long position, @Nullable ServerCertificate recipient);
 
-final byte @Nullable [] readBatch(long position) {
-return readBatch(position, context.signatures().findCertificate(queueId.destination()));
-}
+    final byte @Nullable [] readBatch(long position) {
+        return readBatch(position, context.signatures().findCertificate(queueId.destination()));
+    }
 
     /** Runs before batches leave, and returns whether they may. */
     abstract boolean prepareQueue();
@@ -58,9 +58,11 @@ return readBatch(position, context.signatures().findCertificate(queueId.destinat
         alarm.wakeNow();
     }
 
-    final void setSource(Peer source) { hopSelector.setSource(source); }
+    final void setSource(Peer source) {
+        hopSelector.setSource(source);
+    }
 
-final QueueLink openLink(Connection connection) {
+    final QueueLink openLink(Connection connection) {
         return links.computeIfAbsent(connection, _ -> new QueueLink(this, connection));
     }
 
@@ -87,26 +89,34 @@ final QueueLink openLink(Connection connection) {
 
     /** Returns the least position above {@code position}, or 0. */
     final long findNextPosition(long position) {
-        List<byte[]> keys = context.getStore().listKeys(createKey(Math.clamp(position + 1, startPosition, endPosition)), createKey(endPosition), 1);
+        List<byte[]> keys = context.getStore()
+                .listKeys(createKey(Math.clamp(position + 1, startPosition, endPosition)), createKey(endPosition), 1);
         return keys.isEmpty() ? 0 : getPosition(keys.getFirst());
     }
 
     /** Returns the greatest position below {@code position}, or 0. */
     final long findPreviousPosition(long position) {
         return Objects.requireNonNullElse(
-                context.getStore().findLast(createKey(startPosition), createKey(Math.min(position, endPosition)), (key, _) -> getPosition(key)), 0L);
+                context.getStore()
+                        .findLast(
+                                createKey(startPosition),
+                                createKey(Math.min(position, endPosition)),
+                                (key, _) -> getPosition(key)),
+                0L);
     }
 
     /** Returns the keys of the rows up to and including {@code lastPosition}. */
-final List<byte[]> listKeys(long lastPosition) {
-return context.getStore().listKeys(createKey(startPosition), createKey(Math.min(lastPosition + 1, endPosition)), Integer.MAX_VALUE);
-}
+    final List<byte[]> listKeys(long lastPosition) {
+        return context.getStore()
+                .listKeys(
+                        createKey(startPosition),
+                        createKey(Math.min(lastPosition + 1, endPosition)),
+                        Integer.MAX_VALUE);
+    }
 
     final byte[] createKey(long position) {
         return queueId.write(table.startKey()).writeLong(position).toByteArray();
     }
-
-    
 
     private static long getPosition(byte[] key) {
         return ByteReader.getLong(key, key.length - Long.BYTES);

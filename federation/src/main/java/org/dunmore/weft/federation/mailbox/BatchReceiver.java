@@ -39,16 +39,15 @@ final class BatchReceiver {
     }
 
     void handleOffer(Connection connection, MailboxMessage.QueueOffer offer) {
-Series series = Series.fromPosition(offer.queueId(), offer.position());
-sendStatus(connection, series, acceptsBatches(series) ? BatchResult.STORED : BatchResult.RETRY, 0);
-}
+        Series series = Series.fromPosition(offer.queueId(), offer.position());
+        sendStatus(connection, series, acceptsBatches(series) ? BatchResult.STORED : BatchResult.RETRY, 0);
+    }
 
     /** Returns whether the batch was new. */
     boolean handleBatch(Connection connection, byte[] signedBytes) {
         Batch batch = Batch.parseHeader(signedBytes);
         BatchOutcome outcome = storeBatch(signedBytes, connection);
-context.getScheduler().runAfterSync(() -> {
-
+        context.getScheduler().runAfterSync(() -> {
             boolean isApplied = outcome.result == BatchResult.STORED
                     && isLocal(batch.queueId().destination());
             if (isApplied) {
@@ -61,7 +60,7 @@ context.getScheduler().runAfterSync(() -> {
     }
 
     /** {@code source} is null for a bundle. */
-BatchOutcome storeBatch(byte[] signedBytes, @Nullable Connection source) {
+    BatchOutcome storeBatch(byte[] signedBytes, @Nullable Connection source) {
         Batch batch = Batch.parseHeader(signedBytes);
         QueueId queueId = batch.queueId();
         if (!acceptsBatches(batch.getSeries())) {
@@ -71,13 +70,17 @@ BatchOutcome storeBatch(byte[] signedBytes, @Nullable Connection source) {
                 || !context.signatures().isSignedBy(queueId.origin(), Signatures.Domain.BATCH, signedBytes)) {
             return BatchOutcome.UNUSABLE;
         }
-        if (!isLocal(queueId.destination())) { return forwardedQueues.addBatch(batch, signedBytes, source); }
-if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, batch.acknowledgedPosition())) {
-publisher.reportLostBatches();
-// A connected origin repeats the lost payloads first. Any other may take days, so its batch does not wait.
-if (isOrigin(source, queueId)) { return BatchOutcome.AFTER_LOSS; }
-}
-return inbox.applyBatch(batch, signedBytes);
+        if (!isLocal(queueId.destination())) {
+            return forwardedQueues.addBatch(batch, signedBytes, source);
+        }
+        if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, batch.acknowledgedPosition())) {
+            publisher.reportLostBatches();
+            // A connected origin repeats the lost payloads first. Any other may take days, so its batch does not wait.
+            if (isOrigin(source, queueId)) {
+                return BatchOutcome.AFTER_LOSS;
+            }
+        }
+        return inbox.applyBatch(batch, signedBytes);
     }
 
     /** Returns whether the receipt acknowledged any batch. {@code source} is null for a bundle. */
@@ -90,9 +93,11 @@ return inbox.applyBatch(batch, signedBytes);
         }
         if (isLocal(queueId.destination())) {
             if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, receipt.position())) {
-publisher.reportLostBatches();
-if (!isOrigin(source, queueId)) { receipt.storeIfHighest(context.getStore()); }
-}
+                publisher.reportLostBatches();
+                if (!isOrigin(source, queueId)) {
+                    receipt.storeIfHighest(context.getStore());
+                }
+            }
             return false;
         }
         if (!isLocal(queueId.origin())) {
@@ -105,10 +110,14 @@ if (!isOrigin(source, queueId)) { receipt.storeIfHighest(context.getStore()); }
     void handleStatus(Connection connection, MailboxMessage.QueueStatus status) {
         QueueId queueId = status.queueId();
         OutboundQueue ownQueue = isLocal(queueId.origin()) ? outboundQueues.findQueue(queueId.destination()) : null;
-if (ownQueue != null && status.result() == BatchResult.REPEAT && connection.getPeer().getName().equals(queueId.destination())) {
-ownQueue.handleLoss(status.position());
-}
-BatchQueue queue = ownQueue != null ? ownQueue : forwardedQueues.findQueue(Series.fromPosition(queueId, status.position()));
+        if (ownQueue != null
+                && status.result() == BatchResult.REPEAT
+                && connection.getPeer().getName().equals(queueId.destination())) {
+            ownQueue.handleLoss(status.position());
+        }
+        BatchQueue queue = ownQueue != null
+                ? ownQueue
+                : forwardedQueues.findQueue(Series.fromPosition(queueId, status.position()));
         if (queue != null) {
             queue.handleStatus(connection, status);
         }
@@ -116,8 +125,8 @@ BatchQueue queue = ownQueue != null ? ownQueue : forwardedQueues.findQueue(Serie
 
     /** Also sends the stored receipt of {@code series} if it has at least {@code minReceiptPosition}. */
     private void sendStatus(Connection connection, Series series, BatchResult result, long minReceiptPosition) {
-QueueId queueId = series.queueId();
-BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), series);
+        QueueId queueId = series.queueId();
+        BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), series);
         if (receipt != null && receipt.position() >= minReceiptPosition) {
             connection.sendMessage(receipt.toMessage());
         }
@@ -127,11 +136,12 @@ BatchReceipt receipt = BatchReceipt.findReceipt(context.getStore(), series);
             var _ = queue.openLink(connection);
         }
         long heldPosition = isLocal(queueId.destination()) ? 0 : forwardedQueues.getHeldPosition(series);
-        connection.sendMessage(new Message.Mailbox(new MailboxMessage.QueueStatus(queueId, series.startPosition(), result, heldPosition)));
+        connection.sendMessage(new Message.Mailbox(
+                new MailboxMessage.QueueStatus(queueId, series.startPosition(), result, heldPosition)));
     }
 
     private boolean acceptsBatches(Series series) {
-QueueId queueId = series.queueId();
+        QueueId queueId = series.queueId();
         return context.isStorageAvailable()
                 && context.peers().findPeer(queueId.origin()) != null
                 && (isLocal(queueId.destination())
@@ -143,5 +153,7 @@ QueueId queueId = series.queueId();
         return serverName.equals(context.getServerName());
     }
 
-private static boolean isOrigin(@Nullable Connection source, QueueId queueId) { return source != null && source.getPeer().getName().equals(queueId.origin()); }
+    private static boolean isOrigin(@Nullable Connection source, QueueId queueId) {
+        return source != null && source.getPeer().getName().equals(queueId.origin());
+    }
 }

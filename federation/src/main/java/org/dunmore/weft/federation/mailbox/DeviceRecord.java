@@ -1,8 +1,8 @@
 package org.dunmore.weft.federation.mailbox;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 record DeviceRecord(String subject, long version, byte[] signedBytes) {
     /** A patch has only the keys that a possibly outdated disk has changed. It applies to a record of a lower version. */
-static final String PATCH_PREFIX = "+";
+    static final String PATCH_PREFIX = "+";
 
-private static final int COUNTER_BITS = 44;
+    private static final int COUNTER_BITS = 44;
 
     /** Steps are random, so that a restored disk is unlikely to repeat a version with another body. */
     private static final int MAX_VERSION_STEP = 4096;
@@ -55,13 +55,18 @@ private static final int COUNTER_BITS = 44;
     }
 
     /** Returns the IDs of the record and the patch of {@code owner}. */
-static Stream<Long> streamIds(String owner) { return Stream.of(computeId(owner), computeId(PATCH_PREFIX + owner)); }
+    static Stream<Long> streamIds(String owner) {
+        return Stream.of(computeId(owner), computeId(PATCH_PREFIX + owner));
+    }
 
-boolean isOfUser() {
-        return Identifiers.isUserId(getOwner()); }
+    boolean isOfUser() {
+        return Identifiers.isUserId(getOwner());
+    }
 
-/** Returns the user ID or the server name. */
-String getOwner() { return subject.startsWith(PATCH_PREFIX) ? subject.substring(PATCH_PREFIX.length()) : subject; }
+    /** Returns the user ID or the server name. */
+    String getOwner() {
+        return subject.startsWith(PATCH_PREFIX) ? subject.substring(PATCH_PREFIX.length()) : subject;
+    }
 
     String getOrigin() {
         return isOfUser() ? Identifiers.getServerName(getOwner()) : subject;

@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.core.crypto.ServerCertificate;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
@@ -20,7 +20,7 @@ final class ForwardedQueues {
     private static final int MAX_BYTES_PER_ORIGIN = 32 << 20;
     private static final int MAX_BYTES = 256 << 20;
     private static final int MAX_QUEUE_COUNT = 4096;
-private static final int MAX_QUEUES_PER_ORIGIN = 512;
+    private static final int MAX_QUEUES_PER_ORIGIN = 512;
 
     /** A queue is deleted after this much running time without a new batch or receipt. */
     private static final long EXPIRY_MILLIS = Duration.ofDays(30).toMillis();
@@ -30,7 +30,7 @@ private static final int MAX_QUEUES_PER_ORIGIN = 512;
     private final Map<Series, ForwardedQueue> queues = new LinkedHashMap<>();
     private final Map<String, Integer> byteCountsByOrigin = new HashMap<>();
     private final Map<String, Integer> queueCountsByOrigin = new HashMap<>();
-private int byteCount;
+    private int byteCount;
 
     ForwardedQueues(MailboxContext context) {
         this.context = context;
@@ -39,9 +39,7 @@ private int byteCount;
 
     void loadQueues() {
         store.scanPrefix(Table.MAILBOX_FORWARDED.createKey(), (_, batch) -> {
-            addByteCount(
-                    openQueue(Batch.parseHeader(batch)).queueId,
-                    MailboxContext.countBytes(batch));
+            addByteCount(openQueue(Batch.parseHeader(batch)).queueId, MailboxContext.countBytes(batch));
             return true;
         });
     }
@@ -51,20 +49,25 @@ private int byteCount;
     }
 
     @Nullable
-    BatchQueue findQueue(Series series) { return queues.get(series); }
+    BatchQueue findQueue(Series series) {
+        return queues.get(series);
+    }
 
     /** Returns the position up to which this server holds the batches of {@code series} or their receipt. */
     long getHeldPosition(Series series) {
-BatchQueue queue = findQueue(series);
-return queue == null ? BatchReceipt.getAcknowledgedPosition(store, series)
+        BatchQueue queue = findQueue(series);
+        return queue == null
+                ? BatchReceipt.getAcknowledgedPosition(store, series)
                 : queue.findPreviousPosition(Long.MAX_VALUE);
     }
 
     boolean hasSpace(Series series) {
-QueueId queueId = series.queueId();
+        QueueId queueId = series.queueId();
         return byteCount < MAX_BYTES
                 && byteCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_BYTES_PER_ORIGIN
-                && (queues.containsKey(series) || (queues.size() < MAX_QUEUE_COUNT && queueCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_QUEUES_PER_ORIGIN))
+                && (queues.containsKey(series)
+                        || (queues.size() < MAX_QUEUE_COUNT
+                                && queueCountsByOrigin.getOrDefault(queueId.origin(), 0) < MAX_QUEUES_PER_ORIGIN))
                 && context.peers().findPeer(queueId.destination()) != null;
     }
 
@@ -78,8 +81,10 @@ QueueId queueId = series.queueId();
             return BatchOutcome.UNUSABLE;
         }
         ForwardedQueue queue = openQueue(batch);
-        if (source != null) { queue.setSource(source.getPeer()); }
-store.put(queue.createKey(batch.position()), signedBytes);
+        if (source != null) {
+            queue.setSource(source.getPeer());
+        }
+        store.put(queue.createKey(batch.position()), signedBytes);
         addByteCount(batch.queueId(), MailboxContext.countBytes(signedBytes));
         queue.lastProgressMillis = context.getScheduler().getNow();
         queue.wakeQueue();
@@ -114,18 +119,20 @@ store.put(queue.createKey(batch.position()), signedBytes);
     }
 
     private ForwardedQueue openQueue(Batch batch) {
-return queues.computeIfAbsent(batch.getSeries(), series -> {
-queueCountsByOrigin.merge(series.queueId().origin(), 1, Integer::sum);
-return new ForwardedQueue(series, batch.generationSum());
-});
-}
+        return queues.computeIfAbsent(batch.getSeries(), series -> {
+            queueCountsByOrigin.merge(series.queueId().origin(), 1, Integer::sum);
+            return new ForwardedQueue(series, batch.generationSum());
+        });
+    }
 
-private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
+    private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
         for (byte[] key : keys) {
             addByteCount(queue.queueId, -MailboxContext.countBytes(requireNonNull(store.get(key))));
             store.delete(key);
         }
-        if (queue.isEmpty() && queues.remove(queue.series, queue)) { queueCountsByOrigin.merge(queue.queueId.origin(), -1, Integer::sum); }
+        if (queue.isEmpty() && queues.remove(queue.series, queue)) {
+            queueCountsByOrigin.merge(queue.queueId.origin(), -1, Integer::sum);
+        }
     }
 
     private void addByteCount(QueueId queueId, int difference) {
@@ -135,13 +142,18 @@ private void deleteBatches(ForwardedQueue queue, List<byte[]> keys) {
 
     private final class ForwardedQueue extends BatchQueue {
         final Series series;
-final long generationSum;
-long lastProgressMillis;
+        final long generationSum;
+        long lastProgressMillis;
 
-ForwardedQueue(Series series, long generationSum) {
-super(ForwardedQueues.this.context, series.queueId(), Table.MAILBOX_FORWARDED, series.startPosition(), series.getEndPosition());
-this.series = series;
-this.generationSum = generationSum;
+        ForwardedQueue(Series series, long generationSum) {
+            super(
+                    ForwardedQueues.this.context,
+                    series.queueId(),
+                    Table.MAILBOX_FORWARDED,
+                    series.startPosition(),
+                    series.getEndPosition());
+            this.series = series;
+            this.generationSum = generationSum;
             lastProgressMillis = context.getScheduler().getNow();
         }
 
@@ -152,9 +164,9 @@ this.generationSum = generationSum;
 
         @Override
         boolean prepareQueue() {
-if (generationSum < context.signatures().sumGenerations(queueId) && context.isStorageAvailable()) {
-deleteBatches(this, listKeys(Batch.MAX_POSITION));
-}
+            if (generationSum < context.signatures().sumGenerations(queueId) && context.isStorageAvailable()) {
+                deleteBatches(this, listKeys(Batch.MAX_POSITION));
+            }
             return true;
         }
     }

@@ -1,15 +1,15 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
-import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the connections for one queue: that to the destination, or else those to the servers that share an encrypted room with
@@ -35,8 +35,8 @@ final class HopSelector {
     private final long graceMillis;
     private long firstPosition;
 
-/** The server of another site from which the queue came. No other server of this site got it from there. */
-private @Nullable Peer remoteSource;
+    /** The server of another site from which the queue came. No other server of this site got it from there. */
+    private @Nullable Peer remoteSource;
 
     private long lastProgressMillis;
     private long lastCongestionMillis = Scheduler.DISTANT_PAST;
@@ -48,9 +48,11 @@ private @Nullable Peer remoteSource;
         graceMillis = (long) GRACE_MILLIS + context.getScheduler().drawRandom(2 * GRACE_MILLIS);
     }
 
-    void setSource(Peer source) { remoteSource = source.isShared() ? source : null; }
+    void setSource(Peer source) {
+        remoteSource = source.isShared() ? source : null;
+    }
 
-/** Also requests a connection to the destination. {@code position} is that of the queue's first batch. */
+    /** Also requests a connection to the destination. {@code position} is that of the queue's first batch. */
     List<Connection> selectHops(long position) {
         long now = context.getScheduler().getNow();
         if (position != firstPosition) {
@@ -84,7 +86,8 @@ private @Nullable Peer remoteSource;
             Connection connection = serverName.equals(queueId.origin()) ? null : peers.findConnection(serverName);
             if (connection != null && !connection.getPeer().isShared()) {
                 hops.add(connection);
-            } else if (connection != null && !connection.getPeer().equals(remoteSource)
+            } else if (connection != null
+                    && !connection.getPeer().equals(remoteSource)
                     && getOverdueMillis(connection.getPeer(), now) >= sharedCount * FANOUT_INTERVAL_MILLIS) {
                 sharedCount++;
                 hops.add(connection);
@@ -101,8 +104,14 @@ private @Nullable Peer remoteSource;
             lastCongestionMillis = now;
         }
         Peer destination = requireNonNull(peers.findPeer(queueId.destination()));
-// A dial that has failed since the heal shows that the heal has not reconnected the destination.
-long healMillis = destination.isUnreachable() && destination.getLastFailedAttemptMillis() > peer.getRecoveredMillis() ? Scheduler.DISTANT_PAST : peer.getRecoveredMillis();
-return now - Math.max(lastProgressMillis + (destination.isUnreachable() || remoteSource != null ? 0 : STALL_MILLIS), Math.max(healMillis, lastCongestionMillis) + graceMillis);
+        // A dial that has failed since the heal shows that the heal has not reconnected the destination.
+        long healMillis =
+                destination.isUnreachable() && destination.getLastFailedAttemptMillis() > peer.getRecoveredMillis()
+                        ? Scheduler.DISTANT_PAST
+                        : peer.getRecoveredMillis();
+        return now
+                - Math.max(
+                        lastProgressMillis + (destination.isUnreachable() || remoteSource != null ? 0 : STALL_MILLIS),
+                        Math.max(healMillis, lastCongestionMillis) + graceMillis);
     }
 }

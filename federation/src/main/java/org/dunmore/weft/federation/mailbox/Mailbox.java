@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.core.crypto.ServerCertificate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -86,12 +86,14 @@ public final class Mailbox implements MailboxGateway {
     @Override
     public byte @Nullable [] findRecordBody(String userId) {
         return readBody(context.records().findRecord(userId));
-}
+    }
 
-@Override
-public byte @Nullable [] findPatchBody(String userId) { return readBody(context.records().findPatch(userId)); }
+    @Override
+    public byte @Nullable [] findPatchBody(String userId) {
+        return readBody(context.records().findPatch(userId));
+    }
 
-private static byte @Nullable [] readBody(@Nullable DeviceRecord record) {
+    private static byte @Nullable [] readBody(@Nullable DeviceRecord record) {
         try {
             return record == null ? null : record.readBody();
         } catch (MalformedDataException _) {

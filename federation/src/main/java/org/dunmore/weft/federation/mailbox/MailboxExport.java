@@ -1,12 +1,12 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.core.crypto.ServerCertificate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.wire.MailboxMessage;
@@ -21,19 +21,23 @@ public final class MailboxExport {
     private final RecordResponder responder;
     private final String recipient;
 
-/** It can be newer than the certificate in the directory. */
-private final ServerCertificate certificate;
+    /** It can be newer than the certificate in the directory. */
+    private final ServerCertificate certificate;
 
     private final Iterator<byte[]> receiptKeys;
     private final ArrayDeque<BatchQueue> queues = new ArrayDeque<>();
     private long nextRecordId;
     private long exportedPosition;
 
-    MailboxExport(MailboxContext context, RecordResponder responder, Stream<BatchQueue> allQueues, ServerCertificate certificate) {
+    MailboxExport(
+            MailboxContext context,
+            RecordResponder responder,
+            Stream<BatchQueue> allQueues,
+            ServerCertificate certificate) {
         this.context = context;
         this.responder = responder;
         this.certificate = certificate;
-recipient = certificate.name();
+        recipient = certificate.name();
         receiptKeys = context.getStore()
                 .streamKeys(Table.MAILBOX_RECEIPTS.createKey())
                 .iterator();
@@ -68,10 +72,12 @@ recipient = certificate.name();
     }
 
     private byte @Nullable [] readBatch(BatchQueue queue) {
-return queue.queueId.destination().equals(recipient) ? queue.readBatch(exportedPosition, certificate) : queue.readBatch(exportedPosition);
-}
+        return queue.queueId.destination().equals(recipient)
+                ? queue.readBatch(exportedPosition, certificate)
+                : queue.readBatch(exportedPosition);
+    }
 
-private @Nullable Message readRecords() {
+    private @Nullable Message readRecords() {
         List<RecordVersion> page =
                 context
                         .records()

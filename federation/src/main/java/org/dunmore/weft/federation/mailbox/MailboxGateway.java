@@ -32,9 +32,9 @@ public interface MailboxGateway {
     byte @Nullable [] findRecordBody(String userId);
 
     /** Returns the result of {@link MailboxHandler#createPatchBody} that is newer than the record, or null. */
-byte @Nullable [] findPatchBody(String userId);
+    byte @Nullable [] findPatchBody(String userId);
 
-/** Fetches newer records from their origin. Completes within a few seconds, with {@code REACHABLE} if it has answered. */
+    /** Fetches newer records from their origin. Completes within a few seconds, with {@code REACHABLE} if it has answered. */
     CompletableFuture<Availability> fetchRecords(String serverName, Collection<String> userIds);
 
     Availability getAvailability(String serverName);

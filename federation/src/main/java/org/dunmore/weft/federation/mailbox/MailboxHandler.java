@@ -12,12 +12,12 @@ public interface MailboxHandler {
     byte[] createRecordBody(String userId);
 
     /** Returns the keys that the user has changed since {@link #clearPatch}, or no bytes. */
-byte[] createPatchBody(String userId);
+    byte[] createPatchBody(String userId);
 
-/** Reports that the user's published record has all changes. */
-void clearPatch(String userId);
+    /** Reports that the user's published record has all changes. */
+    void clearPatch(String userId);
 
-/** Reports a newer record of a remote user. */
+    /** Reports a newer record of a remote user. */
     void handleRecordChange(String userId);
 
     /** Stores the messages in {@code payload}. May throw {@code MalformedDataException}, which discards the rest. */

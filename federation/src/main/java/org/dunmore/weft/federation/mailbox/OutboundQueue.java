@@ -1,14 +1,12 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
-import org.slf4j.LoggerFactory;
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.serverlog.ChunkTable;
@@ -16,15 +14,16 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.serverlog.SerialNumbers;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * This server's payloads for one destination. The payloads are in the server log. Their positions are only on this disk, and
  * are all replaced whenever a payload is inserted, so a receipt covers exactly the positions up to its own.
  */
 final class OutboundQueue extends BatchQueue {
-    
 
     // A hostile destination could otherwise have the queue sent again and again.
     private static final double REBUILDS_PER_SECOND = 1.0 / 600;
@@ -39,8 +38,8 @@ final class OutboundQueue extends BatchQueue {
     private long lastPosition;
     private long durablePosition;
     private boolean needsRebuild;
-private boolean needsRepetition;
-private boolean hasOpenSeries;
+    private boolean needsRepetition;
+    private boolean hasOpenSeries;
 
     /** The pending payloads of one sender. */
     record Usage(int byteCount, long lastPayloadId) {}
@@ -81,34 +80,49 @@ private boolean hasOpenSeries;
     }
 
     /** Repeats the retained payloads, unless the series of {@code position}, which the destination has refused, is replaced. */
-void handleLoss(long position) {
-needsRepetition |= hasBatches(Series.fromPosition(queueId, position), Batch.MAX_POSITION);
-}
+    void handleLoss(long position) {
+        needsRepetition |= hasBatches(Series.fromPosition(queueId, position), Batch.MAX_POSITION);
+    }
 
-/** Returns whether {@code receipt} acknowledges any batch. */
-boolean applyReceipt(BatchReceipt receipt) {
-if (!hasBatches(receipt.getSeries(), receipt.position())) { return false; }
-BatchReceipt.deleteReceipts(store, queueId);
-receipt.storeIfHighest(store);
-listKeys(receipt.position()).forEach(positionKey -> removeBatch(positionKey, retained::addPayload));
-return true;
-}
+    /** Returns whether {@code receipt} acknowledges any batch. */
+    boolean applyReceipt(BatchReceipt receipt) {
+        if (!hasBatches(receipt.getSeries(), receipt.position())) {
+            return false;
+        }
+        BatchReceipt.deleteReceipts(store, queueId);
+        receipt.storeIfHighest(store);
+        listKeys(receipt.position()).forEach(positionKey -> removeBatch(positionKey, retained::addPayload));
+        return true;
+    }
 
-/** Deletes the oldest expired payloads of {@code senderId} if the destination is unreachable, up to an eighth of their bytes. */
-void evictPayloads(String senderId) {
-int byteCount = getUsage(senderId).byteCount;
-if (byteCount == 0 || context.peers().getAvailability(queueId.destination()) == Availability.REACHABLE) { return; }
-for (long position = findNextPosition(0); position != 0 && getUsage(senderId).byteCount > byteCount - byteCount / 8; position = findNextPosition(position)) {
-PayloadKey key = readPayloadKey(createKey(position));
-if (!retained.isExpired(key)) { break; }
-if (key.senderId().equals(senderId)) { removeBatch(createKey(position), (_, _) -> {}); }
-}
-if (getUsage(senderId).byteCount < byteCount) {
-LoggerFactory.getLogger(OutboundQueue.class).warn("deleted {} bytes of expired to-device messages for the unreachable {}, because the quota of {} is full", byteCount - getUsage(senderId).byteCount, queueId.destination(), senderId);
-}
-}
+    /** Deletes the oldest expired payloads of {@code senderId} if the destination is unreachable, up to an eighth of their bytes. */
+    void evictPayloads(String senderId) {
+        int byteCount = getUsage(senderId).byteCount;
+        if (byteCount == 0 || context.peers().getAvailability(queueId.destination()) == Availability.REACHABLE) {
+            return;
+        }
+        for (long position = findNextPosition(0);
+                position != 0 && getUsage(senderId).byteCount > byteCount - byteCount / 8;
+                position = findNextPosition(position)) {
+            PayloadKey key = readPayloadKey(createKey(position));
+            if (!retained.isExpired(key)) {
+                break;
+            }
+            if (key.senderId().equals(senderId)) {
+                removeBatch(createKey(position), (_, _) -> {});
+            }
+        }
+        if (getUsage(senderId).byteCount < byteCount) {
+            LoggerFactory.getLogger(OutboundQueue.class)
+                    .warn(
+                            "deleted {} bytes of expired to-device messages for the unreachable {}, because the quota of {} is full",
+                            byteCount - getUsage(senderId).byteCount,
+                            queueId.destination(),
+                            senderId);
+        }
+    }
 
-@Override
+    @Override
     boolean prepareQueue() {
         byte[] epoch = computeEpoch();
         boolean isEpochCurrent = !needsRepetition && Arrays.equals(epoch, store.get(epochKey));
@@ -121,13 +135,13 @@ LoggerFactory.getLogger(OutboundQueue.class).warn("deleted {} bytes of expired t
                 return false;
             }
             store.put(epochKey, epoch);
-needsRepetition = false;
-BatchReceipt.deleteReceipts(store, queueId);
+            needsRepetition = false;
+            BatchReceipt.deleteReceipts(store, queueId);
             retained.movePayloads(queueId.destination(), this::putPayload);
         }
         if (needsRebuild || !isEpochCurrent) {
             needsRebuild = false;
-hasOpenSeries = false;
+            hasOpenSeries = false;
             listKeys(lastPosition).forEach(store::delete);
             listPayloadKeys().forEach(this::appendPosition);
             releaseAfterSync();
@@ -142,7 +156,13 @@ hasOpenSeries = false;
         }
         PayloadKey key = readPayloadKey(createKey(position));
         BatchReceipt receipt = BatchReceipt.findLastReceipt(store, queueId);
-return new Batch(queueId, position, findPreviousPosition(position), key.payloadId(), receipt == null ? 0 : receipt.position(), (long) context.node().identity().certificate().generation() + recipient.generation())
+        return new Batch(
+                        queueId,
+                        position,
+                        findPreviousPosition(position),
+                        key.payloadId(),
+                        receipt == null ? 0 : receipt.position(),
+                        (long) context.node().identity().certificate().generation() + recipient.generation())
                 .sealPayload(context, recipient.key(), requireNonNull(payloads.findRow(key.encodeKey())));
     }
 
@@ -157,22 +177,22 @@ return new Batch(queueId, position, findPreviousPosition(position), key.payloadI
     }
 
     private boolean hasBatches(Series series, long maxPosition) {
-long position = findNextPosition(series.startPosition() - 1);
-return position != 0 && position <= maxPosition && series.containsPosition(position);
-}
+        long position = findNextPosition(series.startPosition() - 1);
+        return position != 0 && position <= maxPosition && series.containsPosition(position);
+    }
 
-private void removeBatch(byte[] positionKey, BiConsumer<PayloadKey, byte[]> target) {
-PayloadKey key = readPayloadKey(positionKey);
-byte[] payload = payloads.findRow(key.encodeKey());
-if (payload != null) {
-target.accept(key, payload);
-store.runDeferrableWrites(() -> payloads.deleteRow(key.encodeKey()));
-addByteCount(key, -key.byteCount());
-}
-store.delete(positionKey);
-}
+    private void removeBatch(byte[] positionKey, BiConsumer<PayloadKey, byte[]> target) {
+        PayloadKey key = readPayloadKey(positionKey);
+        byte[] payload = payloads.findRow(key.encodeKey());
+        if (payload != null) {
+            target.accept(key, payload);
+            store.runDeferrableWrites(() -> payloads.deleteRow(key.encodeKey()));
+            addByteCount(key, -key.byteCount());
+        }
+        store.delete(positionKey);
+    }
 
-private void putPayload(PayloadKey key, byte[] payload) {
+    private void putPayload(PayloadKey key, byte[] payload) {
         if (payloads.findRow(key.encodeKey()) == null) {
             store.runDeferrableWrites(() -> payloads.putRow(key.encodeKey(), payload));
             addByteCount(key, key.byteCount());
@@ -180,8 +200,9 @@ private void putPayload(PayloadKey key, byte[] payload) {
     }
 
     private void appendPosition(PayloadKey key) {
-        lastPosition = hasOpenSeries ? lastPosition + 1 : Series.drawStartPosition(context.getScheduler(), lastPosition);
-hasOpenSeries = true;
+        lastPosition =
+                hasOpenSeries ? lastPosition + 1 : Series.drawStartPosition(context.getScheduler(), lastPosition);
+        hasOpenSeries = true;
         store.put(createKey(lastPosition), key.encodeKey());
     }
 

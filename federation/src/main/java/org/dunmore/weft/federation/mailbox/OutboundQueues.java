@@ -1,10 +1,10 @@
 package org.dunmore.weft.federation.mailbox;
 
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.serverlog.ChunkTable;
 import org.dunmore.weft.core.store.Table;
@@ -53,20 +53,27 @@ final class OutboundQueues {
     }
 
     /** Returns whether {@code senderId} is below both quotas. A full one first evicts expired payloads. */
-boolean ensureQuota(String senderId, String destination) {
-return ensureQuota(senderId, Stream.ofNullable(findQueue(destination)).toList(), MAX_BYTES_PER_SENDER_AND_DESTINATION)
-&& ensureQuota(senderId, getQueues(), MAX_BYTES_PER_SENDER);
-}
+    boolean ensureQuota(String senderId, String destination) {
+        return ensureQuota(
+                        senderId,
+                        Stream.ofNullable(findQueue(destination)).toList(),
+                        MAX_BYTES_PER_SENDER_AND_DESTINATION)
+                && ensureQuota(senderId, getQueues(), MAX_BYTES_PER_SENDER);
+    }
 
-private static boolean ensureQuota(String senderId, Collection<OutboundQueue> chargedQueues, int maxBytes) {
-if (countBytes(senderId, chargedQueues) < maxBytes) { return true; }
-chargedQueues.forEach(queue -> queue.evictPayloads(senderId));
-return countBytes(senderId, chargedQueues) < maxBytes;
-}
+    private static boolean ensureQuota(String senderId, Collection<OutboundQueue> chargedQueues, int maxBytes) {
+        if (countBytes(senderId, chargedQueues) < maxBytes) {
+            return true;
+        }
+        chargedQueues.forEach(queue -> queue.evictPayloads(senderId));
+        return countBytes(senderId, chargedQueues) < maxBytes;
+    }
 
-private static long countBytes(String senderId, Collection<OutboundQueue> chargedQueues) {
-return chargedQueues.stream().mapToLong(queue -> queue.getUsage(senderId).byteCount()).sum();
-}
+    private static long countBytes(String senderId, Collection<OutboundQueue> chargedQueues) {
+        return chargedQueues.stream()
+                .mapToLong(queue -> queue.getUsage(senderId).byteCount())
+                .sum();
+    }
 
     void addPayload(String senderId, String destination, byte[] payload) {
         openQueue(destination).addPayload(senderId, payload);

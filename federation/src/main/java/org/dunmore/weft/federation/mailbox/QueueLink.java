@@ -17,7 +17,7 @@ final class QueueLink {
     private static final long MIN_RETRY_MILLIS = 250;
     private static final long MAX_RETRY_MILLIS = 30_000;
     private static final long MAX_FORWARDING_RETRY_MILLIS = 600_000;
-private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
+    private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
     private static final long MAX_OFFER_INTERVAL_MILLIS = 3_600_000;
 
     private final BatchQueue queue;
@@ -45,7 +45,7 @@ private static final long MIN_OFFER_INTERVAL_MILLIS = 20_000;
         this.connection = connection;
         isDirect = connection.getPeer().getName().equals(queue.queueId.destination());
         needsOffer = !isDirect;
-backoff = new Backoff(MIN_RETRY_MILLIS, queue.isOwn() ? MAX_RETRY_MILLIS : MAX_FORWARDING_RETRY_MILLIS);
+        backoff = new Backoff(MIN_RETRY_MILLIS, queue.isOwn() ? MAX_RETRY_MILLIS : MAX_FORWARDING_RETRY_MILLIS);
     }
 
     void sendBatches() {
@@ -79,8 +79,10 @@ backoff = new Backoff(MIN_RETRY_MILLIS, queue.isOwn() ? MAX_RETRY_MILLIS : MAX_F
         needsOffer = false;
         sentPosition = Math.clamp(status.heldPosition(), sentPosition, Batch.MAX_POSITION);
         if (!isRewinding && status.result() != BatchResult.STORED) {
-isRewinding = true;
-if (isDirect && !queue.isOwn()) { sendReceipt(); }
+            isRewinding = true;
+            if (isDirect && !queue.isOwn()) {
+                sendReceipt();
+            }
             backoff.recordFailure(queue.context.getScheduler().getNow());
         }
         if (isRewinding && unansweredSizes.isEmpty()) {
@@ -91,12 +93,15 @@ if (isDirect && !queue.isOwn()) { sendReceipt(); }
     }
 
     /** A destination that has lost the predecessor of the first batch accepts its own receipt instead. */
-private void sendReceipt() {
-BatchReceipt receipt = BatchReceipt.findReceipt(queue.context.getStore(), Series.fromPosition(queue.queueId, queue.findNextPosition(0)));
-if (receipt != null) { connection.sendMessage(receipt.toMessage()); }
-}
+    private void sendReceipt() {
+        BatchReceipt receipt = BatchReceipt.findReceipt(
+                queue.context.getStore(), Series.fromPosition(queue.queueId, queue.findNextPosition(0)));
+        if (receipt != null) {
+            connection.sendMessage(receipt.toMessage());
+        }
+    }
 
-private int getWindowBytes() {
+    private int getWindowBytes() {
         Peer peer = connection.getPeer();
         int siteSize = peer.isShared() ? queue.context.peerManager().getSites().getOwnSiteSize() : 1;
         return peer.isPathSaturated()

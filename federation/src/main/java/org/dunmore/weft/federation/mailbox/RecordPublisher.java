@@ -1,6 +1,5 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -8,6 +7,7 @@ import java.util.Set;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.runtime.Alarm;
+import org.jspecify.annotations.Nullable;
 
 /** Signs the records of this server, and sends each to the servers that share an encrypted room with its subject. */
 final class RecordPublisher {
@@ -35,9 +35,7 @@ final class RecordPublisher {
 
     /** A crash or a new key may have left any record outdated. */
     void startPublishing() {
-        context.getHandler()
-                .listLocalUsers()
-                .forEach(changedUsers::add);
+        context.getHandler().listLocalUsers().forEach(changedUsers::add);
         alarm.wakeNow();
     }
 
@@ -79,42 +77,53 @@ final class RecordPublisher {
                 && (hasLostBatches || recovery.isLossSuspected())
                 && context.records().hasOrigin(serverName)
                 && recovery.isReady(null)) {
-            publishRecord("", serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));
+            publishRecord(
+                    "", serverName, new byte[0], context.getHandler().listSharedRoomServers(serverName, serverName));
             hasPublishedLoss = true;
         }
     }
 
     /** Any start may follow a rollback of the volume, which only a replica can rule out. */
-private boolean hasAllRows() { return !context.serverLog().mayBeRolledBack() && !context.serverLog().mayLackRows(); }
+    private boolean hasAllRows() {
+        return !context.serverLog().mayBeRolledBack() && !context.serverLog().mayLackRows();
+    }
 
-private void updateRecord(String userId) {
-if (!context.peerManager().getDirectory().isCurrent(context.node().identity().certificate())) { return; }
-MailboxHandler handler = context.getHandler();
-DeviceRecord patch = context.records().findPatch(userId);
-if (hasAllRows()) {
-byte[] body = handler.createRecordBody(userId);
-if (patch != null || !hasBody(context.records().findRecord(userId), body)) {
-publishRecord("", userId, body, handler.listRoomServers(userId));
-}
-handler.clearPatch(userId);
-} else {
-deferredUsers.add(userId);
-byte[] body = handler.createPatchBody(userId);
-if (body.length > 0 && !hasBody(patch, body)) {
-publishRecord(DeviceRecord.PATCH_PREFIX, userId, body, handler.listRoomServers(userId));
-}
-}
-}
+    private void updateRecord(String userId) {
+        if (!context.peerManager()
+                .getDirectory()
+                .isCurrent(context.node().identity().certificate())) {
+            return;
+        }
+        MailboxHandler handler = context.getHandler();
+        DeviceRecord patch = context.records().findPatch(userId);
+        if (hasAllRows()) {
+            byte[] body = handler.createRecordBody(userId);
+            if (patch != null || !hasBody(context.records().findRecord(userId), body)) {
+                publishRecord("", userId, body, handler.listRoomServers(userId));
+            }
+            handler.clearPatch(userId);
+        } else {
+            deferredUsers.add(userId);
+            byte[] body = handler.createPatchBody(userId);
+            if (body.length > 0 && !hasBody(patch, body)) {
+                publishRecord(DeviceRecord.PATCH_PREFIX, userId, body, handler.listRoomServers(userId));
+            }
+        }
+    }
 
-private boolean hasBody(@Nullable DeviceRecord record, byte[] body) {
-return record == null ? body.length == 0 : record.hasGeneration(context.node().identity().certificate()) && Arrays.equals(record.readBody(), body);
-}
+    private boolean hasBody(@Nullable DeviceRecord record, byte[] body) {
+        return record == null
+                ? body.length == 0
+                : record.hasGeneration(context.node().identity().certificate())
+                        && Arrays.equals(record.readBody(), body);
+    }
 
-private void publishRecord(String subjectPrefix, String owner, byte[] body, Set<String> recipients) {
+    private void publishRecord(String subjectPrefix, String owner, byte[] body, Set<String> recipients) {
         DeviceRecord record = DeviceRecord.signRecord(
                 context.node(),
                 context.signatures(),
-                subjectPrefix + owner, context.records().getLastVersion(owner),
+                subjectPrefix + owner,
+                context.records().getLastVersion(owner),
                 body);
         context.records().putRecord(record);
         for (String recipient : recipients) {

@@ -91,18 +91,20 @@ final class RecordStore {
     }
 
     /** Returns the patch of {@code userId} unless the user's record has a higher version. */
-@Nullable
-DeviceRecord findPatch(String userId) {
-String subject = DeviceRecord.PATCH_PREFIX + userId;
-return getVersion(DeviceRecord.computeId(subject)) > getVersion(DeviceRecord.computeId(userId)) ? findRecord(subject) : null;
-}
+    @Nullable
+    DeviceRecord findPatch(String userId) {
+        String subject = DeviceRecord.PATCH_PREFIX + userId;
+        return getVersion(DeviceRecord.computeId(subject)) > getVersion(DeviceRecord.computeId(userId))
+                ? findRecord(subject)
+                : null;
+    }
 
-/** Returns the higher version of the record and the patch of {@code owner}, or 0. */
-long getLastVersion(String owner) {
-return DeviceRecord.streamIds(owner).mapToLong(this::getVersion).max().orElseThrow();
-}
+    /** Returns the higher version of the record and the patch of {@code owner}, or 0. */
+    long getLastVersion(String owner) {
+        return DeviceRecord.streamIds(owner).mapToLong(this::getVersion).max().orElseThrow();
+    }
 
-/** Stores a record if it is newer, signed by its origin's current key, and within that server's quota. */
+    /** Stores a record if it is newer, signed by its origin's current key, and within that server's quota. */
     void importRecord(byte[] signedBytes) {
         DeviceRecord record = DeviceRecord.parseRecord(signedBytes);
         DeviceRecord stored = findRecord(DeviceRecord.computeId(record.subject()));

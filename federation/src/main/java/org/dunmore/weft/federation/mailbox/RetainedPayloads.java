@@ -47,16 +47,17 @@ final class RetainedPayloads {
         for (byte[] key : listKeys(destination).reversed()) {
             PayloadKey payload = PayloadKey.decodeKey(key, 1);
             byteCount += payload.byteCount();
-            if (byteCount > MAX_BYTES_PER_DESTINATION
-                    || isExpired(payload)) {
+            if (byteCount > MAX_BYTES_PER_DESTINATION || isExpired(payload)) {
                 store.delete(key);
             }
         }
     }
 
-    boolean isExpired(PayloadKey key) { return scheduler.getWallMillis() - SerialNumbers.getWallMillis(key.payloadId()) > RETENTION_MILLIS; }
+    boolean isExpired(PayloadKey key) {
+        return scheduler.getWallMillis() - SerialNumbers.getWallMillis(key.payloadId()) > RETENTION_MILLIS;
+    }
 
-private List<byte[]> listKeys(String destination) {
+    private List<byte[]> listKeys(String destination) {
         return store.listKeys(addPrefix(PayloadKey.createPrefix(destination)));
     }
 

@@ -1,7 +1,8 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.dunmore.weft.federation.runtime.Scheduler;
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
+
 /**
  * The positions that an origin has assigned to one queue since it last started or rebuilt that queue. They are consecutive, and
  * share their high bits. No origin can prove that it knows all its earlier positions, so a receipt covers only its own series.
@@ -18,7 +19,8 @@ record Series(QueueId queueId, long startPosition) {
 
     /** Returns the first position of a new series above {@code lastPosition}. */
     static long drawStartPosition(Scheduler scheduler, long lastPosition) {
-        return (Math.max(lastPosition >>> INDEX_BITS, scheduler.getWallMillis()) + 1 + scheduler.drawRandom(MAX_STEP)) << INDEX_BITS;
+        return (Math.max(lastPosition >>> INDEX_BITS, scheduler.getWallMillis()) + 1 + scheduler.drawRandom(MAX_STEP))
+                << INDEX_BITS;
     }
 
     /** Returns the least position above this series. */

@@ -1,14 +1,14 @@
 package org.dunmore.weft.federation.mailbox;
 
-import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
-import java.util.stream.Stream;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and verifies the mailbox's data, which ends with its signature. */
@@ -53,11 +53,14 @@ final class Signatures {
     }
 
     /** Adds the generations of the current keys of both ends. An unknown or revoked key counts as 0. */
-long sumGenerations(QueueId queueId) {
-return Stream.of(queueId.origin(), queueId.destination()).flatMap(name -> Stream.ofNullable(findCertificate(name))).mapToLong(ServerCertificate::generation).sum();
-}
+    long sumGenerations(QueueId queueId) {
+        return Stream.of(queueId.origin(), queueId.destination())
+                .flatMap(name -> Stream.ofNullable(findCertificate(name)))
+                .mapToLong(ServerCertificate::generation)
+                .sum();
+    }
 
-/** Returns a reader of the fields that precede the signature. */
+    /** Returns a reader of the fields that precede the signature. */
     static ByteReader openFields(byte[] bytes) {
         return new ByteReader(bytes, 0, Math.max(0, bytes.length - Ed25519.SIGNATURE_BYTES));
     }

@@ -1,7 +1,7 @@
 package org.dunmore.weft.federation.serverlog;
 
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -77,8 +77,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final boolean startedWithoutReplicas;
     private final boolean startedEmpty;
 
-/** The replicas that this disk named at its start, until one of them is in sync. */
-private final Set<String> uncomparedReplicaNames;
+    /** The replicas that this disk named at its start, until one of them is in sync. */
+    private final Set<String> uncomparedReplicaNames;
 
     private Peer lastSource;
     private boolean started;
@@ -110,7 +110,7 @@ private final Set<String> uncomparedReplicaNames;
         startMillis = scheduler.getNow();
         nextCheckMillis = startMillis + CHECK_INTERVAL_MILLIS;
         uncomparedReplicaNames = new HashSet<>(roster.listNames());
-startedWithoutReplicas = roster.listNames().isEmpty();
+        startedWithoutReplicas = roster.listNames().isEmpty();
         startedEmpty = store.getIndex().getRecordCount() == 0;
     }
 
@@ -196,9 +196,11 @@ startedWithoutReplicas = roster.listNames().isEmpty();
     }
 
     @Override
-public boolean mayBeRolledBack() { return !recovered && !Collections.disjoint(uncomparedReplicaNames, roster.listNames()); }
+    public boolean mayBeRolledBack() {
+        return !recovered && !Collections.disjoint(uncomparedReplicaNames, roster.listNames());
+    }
 
-@Override
+    @Override
     public boolean awaitsRecoveryKey() {
         return lockedLogs.hidesLostRows();
     }
@@ -339,8 +341,11 @@ public boolean mayBeRolledBack() { return !recovered && !Collections.disjoint(un
                 .sorted(Comparator.comparingLong(Replica::getLastRequestMillis))
                 .toList()) {
             replica.advanceReplica();
-            if (replica.getSyncedMillis() != Scheduler.DISTANT_PAST && uncomparedReplicaNames.contains(replica.peer.getName())) { uncomparedReplicaNames.clear(); }
-if (roster.isComplete(replica.peer)) {
+            if (replica.getSyncedMillis() != Scheduler.DISTANT_PAST
+                    && uncomparedReplicaNames.contains(replica.peer.getName())) {
+                uncomparedReplicaNames.clear();
+            }
+            if (roster.isComplete(replica.peer)) {
                 recovered |= replica.hasReturned(false);
                 recoveredRooms |= replica.hasReturned(true);
             }

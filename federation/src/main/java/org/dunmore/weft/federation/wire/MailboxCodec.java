@@ -34,11 +34,13 @@ final class MailboxCodec {
                         .writeVarint(m.requestId())
                         .writeVarint(m.answeredCount())
                         .writeList(m.records(), (bytes, w) -> w.writeSizedBytes(bytes));
-            case MailboxMessage.QueueOffer m -> m.queueId().write(out.writeByte(181)).writeVarint(m.position());
+            case MailboxMessage.QueueOffer m ->
+                m.queueId().write(out.writeByte(181)).writeVarint(m.position());
             case MailboxMessage.SignedBatch m -> out.writeByte(182).writeSizedBytes(m.bytes());
             case MailboxMessage.QueueStatus m ->
                 m.queueId()
-                        .write(out.writeByte(183)).writeVarint(m.position())
+                        .write(out.writeByte(183))
+                        .writeVarint(m.position())
                         .writeVarint(m.result().ordinal())
                         .writeVarint(m.heldPosition());
             case MailboxMessage.SignedReceipt m -> out.writeByte(184).writeSizedBytes(m.bytes());
@@ -59,7 +61,8 @@ final class MailboxCodec {
             case 182 -> new MailboxMessage.SignedBatch(readSignedBytes(in));
             case 183 ->
                 new MailboxMessage.QueueStatus(
-                        QueueId.read(in), in.readVarlong(),
+                        QueueId.read(in),
+                        in.readVarlong(),
                         BatchResult.values()[in.readVarint(BatchResult.values().length - 1, "batch result")],
                         in.readVarlong());
             case 184 -> new MailboxMessage.SignedReceipt(readSignedBytes(in));

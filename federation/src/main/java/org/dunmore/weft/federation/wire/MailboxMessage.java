@@ -54,12 +54,13 @@ public sealed interface MailboxMessage {
     record RecordList(int requestId, int answeredCount, List<byte[]> records) implements Reply {}
 
     /** Asks for the {@link QueueStatus} of the series of {@code position}. */
-record QueueOffer(QueueId queueId, long position) implements MailboxMessage {}
+    record QueueOffer(QueueId queueId, long position) implements MailboxMessage {}
 
     record SignedBatch(byte[] bytes) implements MailboxMessage {}
 
     /** Answers each offer and batch. The sender needs no batch of the series of {@code position} up to {@code heldPosition}. */
-    record QueueStatus(QueueId queueId, long position, BatchResult result, long heldPosition) implements MailboxMessage {}
+    record QueueStatus(QueueId queueId, long position, BatchResult result, long heldPosition)
+            implements MailboxMessage {}
 
     record SignedReceipt(byte[] bytes) implements MailboxMessage {}
 
@@ -70,7 +71,7 @@ record QueueOffer(QueueId queueId, long position) implements MailboxMessage {}
         UNUSABLE,
         /** The receiver has no space, limits the origin's rate, or is recovering its accounts. */
         RETRY,
-/** The destination has lost acknowledged batches, which the origin must send first. */
-REPEAT
+        /** The destination has lost acknowledged batches, which the origin must send first. */
+        REPEAT
     }
 }

@@ -23,7 +23,7 @@ final class MailboxFixture {
     private static final int KEYS_ROW = 0;
     private static final int SENT_ROW = 1;
     private static final int RECEIVED_ROW = 2;
-private static final int PATCH_ROW = 3;
+    private static final int PATCH_ROW = 3;
 
     final Simulation simulation;
     final Fixture fixture;
@@ -56,18 +56,20 @@ private static final int PATCH_ROW = 3;
     void publishKeys(int index, String userId, byte[] keys) {
         simulation.getServer(index).getProcess().runTask(() -> {
             getStore(index).put(createKey(KEYS_ROW, userId), keys);
-getStore(index).put(createKey(PATCH_ROW, userId), keys);
-// A log without rows has no replicas.
-getStore(index).put(Table.DEVICE_KEYS.createKey(0), new byte[1]);
+            getStore(index).put(createKey(PATCH_ROW, userId), keys);
+            // A log without rows has no replicas.
+            getStore(index).put(Table.DEVICE_KEYS.createKey(0), new byte[1]);
             getMailbox(index).invalidateRecord(userId);
         });
     }
 
-    /** Returns whether server {@code index} has the record of the keys that are on the disk of server {@code ownerIndex}. */
+    /** Returns whether server {@code index} serves the keys that are on the disk of server {@code ownerIndex}. */
     boolean hasCurrentKeys(int index, int ownerIndex) {
         String userId = getUserId(getName(ownerIndex));
+        byte[] patch = getMailbox(index).findPatchBody(userId);
         return Arrays.equals(
-                getMailbox(index).findRecordBody(userId), getStore(ownerIndex).get(createKey(KEYS_ROW, userId)));
+                patch != null ? patch : getMailbox(index).findRecordBody(userId),
+                getStore(ownerIndex).get(createKey(KEYS_ROW, userId)));
     }
 
     /** Sends messages of the size of a room key. */
@@ -165,12 +167,16 @@ getStore(index).put(Table.DEVICE_KEYS.createKey(0), new byte[1]);
         }
 
         @Override
-public byte[] createPatchBody(String userId) { return readRow(store, createKey(PATCH_ROW, userId)); }
+        public byte[] createPatchBody(String userId) {
+            return readRow(store, createKey(PATCH_ROW, userId));
+        }
 
-@Override
-public void clearPatch(String userId) { store.delete(createKey(PATCH_ROW, userId)); }
+        @Override
+        public void clearPatch(String userId) {
+            store.delete(createKey(PATCH_ROW, userId));
+        }
 
-@Override
+        @Override
         public void handleRecordChange(String userId) {}
 
         @Override

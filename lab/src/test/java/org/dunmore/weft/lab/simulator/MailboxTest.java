@@ -1,13 +1,13 @@
 package org.dunmore.weft.lab.simulator;
 
-import java.time.Duration;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.mailbox.Mailbox;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
@@ -239,141 +239,158 @@ class MailboxTest {
                         mailbox.ensureQuota("@c:b", mail.getName(1))))
                 .containsExactly(false, true, true);
 
-simulation.runFor(60_000);
-simulation.getServer(0).setClockSkewMillis(Duration.ofDays(13).toMillis());
-simulation.getServer(0).getProcess().runTask(() -> assertThat(mailbox.ensureQuota("@a:b", mail.getName(1))).isFalse());
-simulation.getServer(0).setClockSkewMillis(Duration.ofDays(15).toMillis());
-simulation.getServer(0).getProcess().runTask(() -> assertThat(mailbox.ensureQuota("@a:b", mail.getName(1))).isTrue());
-assertThat(mail.countQueuedBatches()).isEqualTo(224);
+        simulation.runFor(60_000);
+        simulation.getServer(0).setClockSkewMillis(Duration.ofDays(13).toMillis());
+        simulation
+                .getServer(0)
+                .getProcess()
+                .runTask(() ->
+                        assertThat(mailbox.ensureQuota("@a:b", mail.getName(1))).isFalse());
+        simulation.getServer(0).setClockSkewMillis(Duration.ofDays(15).toMillis());
+        simulation
+                .getServer(0)
+                .getProcess()
+                .runTask(() ->
+                        assertThat(mailbox.ensureQuota("@a:b", mail.getName(1))).isTrue());
+        assertThat(mail.countQueuedBatches()).isEqualTo(224);
     }
 
+    @Test
+    void receiptForALaterPayloadKeepsTheForwardedCopiesOfAWipedOrigin() {
+        startServers();
+        fixture.splitNetwork(3);
+        simulation.runFor(30_000);
+        mail.sendMessages(0, 3, 2);
+        simulation.runFor(10_000);
+        // The replicas follow this deletion, so that only the forwarded copies remain.
+        simulation
+                .getServer(0)
+                .getProcess()
+                .runTask(() -> Stream.of(Table.MAILBOX_PAYLOADS, Table.MAILBOX_POSITIONS)
+                        .forEach(table ->
+                                mail.getStore(0).listKeys(table.createKey()).forEach(mail.getStore(0)::delete)));
+        simulation.runFor(10_000);
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(30_000);
+        assertThat(mail.getStore(0).listKeys(Table.MAILBOX_PAYLOADS.createKey()))
+                .isEmpty();
+        mail.sendMessages(0, 3, 1);
+        simulation.runFor(10_000);
+        simulation.getNetwork().healNetwork(simulation.selectServers(0), simulation.selectServers(3));
+        simulation.runFor(60_000);
+        assertThat(mail.listReceived(0, 3)).contains(3);
 
-@Test
-void receiptForALaterPayloadKeepsTheForwardedCopiesOfAWipedOrigin() {
-startServers();
-fixture.splitNetwork(3);
-simulation.runFor(30_000);
-mail.sendMessages(0, 3, 2);
-simulation.runFor(10_000);
-// The replicas follow this deletion, so that only the forwarded copies remain.
-simulation.getServer(0).getProcess().runTask(() -> Stream.of(Table.MAILBOX_PAYLOADS, Table.MAILBOX_POSITIONS).forEach(table -> mail.getStore(0).listKeys(table.createKey()).forEach(mail.getStore(0)::delete)));
-simulation.runFor(10_000);
-fixture.restartServer(0, SimulatedServer::wipeDisk);
-simulation.runFor(30_000);
-assertThat(mail.getStore(0).listKeys(Table.MAILBOX_PAYLOADS.createKey())).isEmpty();
-mail.sendMessages(0, 3, 1);
-simulation.runFor(10_000);
-simulation.getNetwork().healNetwork(simulation.selectServers(0), simulation.selectServers(3));
-simulation.runFor(60_000);
-assertThat(mail.listReceived(0, 3)).contains(3);
+        simulation.getNetwork().healNetwork();
+        awaitEmptyQueues();
+        assertThat(mail.listReceived(0, 3)).containsExactlyInAnyOrder(1, 2, 3);
+    }
 
-simulation.getNetwork().healNetwork();
-awaitEmptyQueues();
-assertThat(mail.listReceived(0, 3)).containsExactlyInAnyOrder(1, 2, 3);
-}
+    @Test
+    void restoredDestinationGetsLostMessagesBeforeLaterOnes() {
+        restoreDestinationBeforeLaterMessages(
+                () -> simulation.selectServers(1, 2).forEach(SimulatedServer::kill));
+        mail.awaitDelivery(0, 3);
+    }
 
-@Test
-void restoredDestinationGetsLostMessagesBeforeLaterOnes() {
-restoreDestinationBeforeLaterMessages(() -> simulation.selectServers(1, 2).forEach(SimulatedServer::kill));
-mail.awaitDelivery(0, 3);
-}
+    @Test
+    void forwardedBatchRevealsARollbackOfItsDestination() {
+        restoreDestinationBeforeLaterMessages(() -> simulation.getServer(0).kill());
+        simulation.runFor(60_000);
+        assertThat(mail.listReceived(0, 3)).containsExactly(3, 4);
+        simulation.getServer(0).start();
+        simulation.runFor(60_000);
+        assertThat(mail.listReceived(0, 3)).containsExactly(3, 4, 1, 2);
+        awaitEmptyQueues();
+    }
 
-@Test
-void forwardedBatchRevealsARollbackOfItsDestination() {
-restoreDestinationBeforeLaterMessages(() -> simulation.getServer(0).kill());
-simulation.runFor(60_000);
-assertThat(mail.listReceived(0, 3)).containsExactly(3, 4);
-simulation.getServer(0).start();
-simulation.runFor(60_000);
-assertThat(mail.listReceived(0, 3)).containsExactly(3, 4, 1, 2);
-awaitEmptyQueues();
-}
+    @Test
+    void bundleForANewKeyHasUsableBatches() {
+        startServers();
+        fixture.splitNetwork(3);
+        mail.sendMessages(0, 3, 3);
+        fixture.restartServer(3, SimulatedServer::replaceKey);
+        simulation.runFor(30_000);
+        BundleTransport.importBundle(fixture, 3, BundleTransport.exportBundle(fixture, 0, 3, false));
+        assertThat(mail.listReceived(0, 3)).containsExactly(1, 2, 3);
+        simulation.getNetwork().healNetwork();
+        awaitEmptyQueues();
+    }
 
-@Test
-void bundleForANewKeyHasUsableBatches() {
-startServers();
-fixture.splitNetwork(3);
-mail.sendMessages(0, 3, 3);
-fixture.restartServer(3, SimulatedServer::replaceKey);
-simulation.runFor(30_000);
-BundleTransport.importBundle(fixture, 3, BundleTransport.exportBundle(fixture, 0, 3, false));
-assertThat(mail.listReceived(0, 3)).containsExactly(1, 2, 3);
-simulation.getNetwork().healNetwork();
-awaitEmptyQueues();
-}
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredServerPublishesOnlyAPatchUntilItsLogReturns(boolean knowsOfLoss) {
+        startServers();
+        String userId = MailboxFixture.getUserId(mail.getName(0));
+        mail.publishKeys(0, "first");
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = simulation.getServer(0).takeSnapshot();
+        mail.publishKeys(0, "lost");
+        simulation.runFor(30_000);
+        fixture.splitNetwork(0);
+        fixture.restartServer(
+                0, knowsOfLoss ? server -> server.restoreBackup(backup) : server -> server.restoreDisk(backup));
+        mail.publishKeys(0, "changed");
+        simulation.runFor(60_000);
+        BundleTransport.exchangeBundles(fixture, 0, 3);
+        assertThat(mail.getMailbox(3).findRecordBody(userId)).asString().isEqualTo("lost");
+        assertThat(mail.getMailbox(3).findPatchBody(userId)).asString().isEqualTo("changed");
 
-@ParameterizedTest
-@ValueSource(booleans = {true, false})
-void restoredServerPublishesOnlyAPatchUntilItsLogReturns(boolean knowsOfLoss) {
-startServers();
-String userId = MailboxFixture.getUserId(mail.getName(0));
-mail.publishKeys(0, "first");
-simulation.runFor(30_000);
-SimulatedServer.Snapshot backup = simulation.getServer(0).takeSnapshot();
-mail.publishKeys(0, "lost");
-simulation.runFor(30_000);
-fixture.splitNetwork(0);
-fixture.restartServer(0, knowsOfLoss ? server -> server.restoreBackup(backup) : server -> server.restoreDisk(backup));
-mail.publishKeys(0, "changed");
-simulation.runFor(60_000);
-BundleTransport.exchangeBundles(fixture, 0, 3);
-assertThat(mail.getMailbox(3).findRecordBody(userId)).asString().isEqualTo("lost");
-assertThat(mail.getMailbox(3).findPatchBody(userId)).asString().isEqualTo("changed");
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(60_000);
+        assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
+        assertThat(mail.getMailbox(3).findPatchBody(userId)).isNull();
+    }
 
-simulation.getNetwork().healNetwork();
-simulation.runFor(60_000);
-assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
-assertThat(mail.getMailbox(3).findPatchBody(userId)).isNull();
-}
+    @Test
+    void recordChangesOfOneOriginAreLimitedInRate() {
+        startServers();
+        for (int count = 0; count < 70; count++) {
+            mail.publishKeys(0, MailboxFixture.getUserId(mail.getName(0)), mail.createRandomBytes(300 << 10));
+            simulation.runFor(5000);
+        }
+        assertThat(simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.selectServers(1, 2, 3)))
+                .isGreaterThan(16 << 20);
+        assertThat(mail.hasCurrentKeys(1, 0)).isFalse();
+    }
 
-@Test
-void recordChangesOfOneOriginAreLimitedInRate() {
-startServers();
-for (int count = 0; count < 70; count++) {
-mail.publishKeys(0, MailboxFixture.getUserId(mail.getName(0)), mail.createRandomBytes(300 << 10));
-simulation.runFor(5000);
-}
-assertThat(simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.selectServers(1, 2, 3))).isGreaterThan(16 << 20);
-assertThat(mail.hasCurrentKeys(1, 0)).isFalse();
-}
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5000, 60_000})
+    void keysKeepUpWithEventsOverAChainOfSites(int delayAfterCutMillis) {
+        simulation.getServers().forEach(server -> server.setSite(server.getName()));
+        for (int first = 0; first < 4; first++) {
+            for (int second = 0; second < first; second++) {
+                simulation
+                        .getNetwork()
+                        .addLink(simulation.selectServers(first), simulation.selectServers(second), 2_000_000, 600, 0);
+            }
+        }
+        startServers();
+        simulation.runFor(120_000);
+        simulation.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2, 3));
+        simulation.getNetwork().cutGroups(simulation.selectServers(1), simulation.selectServers(3));
+        simulation.runFor(delayAfterCutMillis);
+        for (int maxLagMillis : List.of(5000, 1000)) {
+            mail.sendMessages(0, 3, 1);
+            fixture.awaitEvent(3, fixture.sendMessage(0));
+            assertThat(mail.awaitDelivery(0, 3)).as("lag of the key").isLessThan(maxLagMillis);
+            simulation.runFor(20_000);
+        }
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {0, 5000, 60_000})
-void keysKeepUpWithEventsOverAChainOfSites(int delayAfterCutMillis) {
-simulation.getServers().forEach(server -> server.setSite(server.getName()));
-for (int first = 0; first < 4; first++) {
-for (int second = 0; second < first; second++) {
-simulation.getNetwork().addLink(simulation.selectServers(first), simulation.selectServers(second), 2_000_000, 600, 0);
-}
-}
-startServers();
-simulation.runFor(120_000);
-simulation.getNetwork().cutGroups(simulation.selectServers(0), simulation.selectServers(2, 3));
-simulation.getNetwork().cutGroups(simulation.selectServers(1), simulation.selectServers(3));
-simulation.runFor(delayAfterCutMillis);
-for (int maxLagMillis : List.of(5000, 1000)) {
-mail.sendMessages(0, 3, 1);
-fixture.awaitEvent(3, fixture.sendMessage(0));
-assertThat(mail.awaitDelivery(0, 3)).as("lag of the key").isLessThan(maxLagMillis);
-simulation.runFor(20_000);
-}
-}
-
-private void restoreDestinationBeforeLaterMessages(Runnable beforeStart) {
-startServers();
-mail.publishKeys(3, "keys");
-simulation.runFor(10_000);
-SimulatedServer.Snapshot snapshot = simulation.getServer(3).takeSnapshot();
-mail.sendMessages(0, 3, 2);
-awaitEmptyQueues();
-fixture.restartServer(3, server -> {
-server.restoreDisk(snapshot);
-mail.sendMessages(0, 3, 2);
-simulation.runFor(10_000);
-beforeStart.run();
-});
-}
-
+    private void restoreDestinationBeforeLaterMessages(Runnable beforeStart) {
+        startServers();
+        mail.publishKeys(3, "keys");
+        simulation.runFor(10_000);
+        SimulatedServer.Snapshot snapshot = simulation.getServer(3).takeSnapshot();
+        mail.sendMessages(0, 3, 2);
+        awaitEmptyQueues();
+        fixture.restartServer(3, server -> {
+            server.restoreDisk(snapshot);
+            mail.sendMessages(0, 3, 2);
+            simulation.runFor(10_000);
+            beforeStart.run();
+        });
+    }
 
     private MailboxGateway.Availability fetchRecord(int index, int ownerIndex) {
         List<CompletableFuture<MailboxGateway.Availability>> results = new ArrayList<>();

@@ -10,7 +10,6 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -43,8 +42,6 @@ final class CapabilityEndpoints {
                                 .map(identifier -> '"' + identifier + "\":\"stable\"")
                                 .collect(Collectors.joining(",")));
         routes.addRoute("GET", "/capabilities", (_, _) -> createResponse(capabilities));
-
-        
 
         // After a 404, Element repeats these requests or shows an error in its settings.
         routes.addRoute("GET", "/account/3pid", (_, _) -> Response.fromJson(Map.of("threepids", List.of())));

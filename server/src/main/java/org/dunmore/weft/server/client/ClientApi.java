@@ -1,7 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.server.client.userdata.PushRuleEndpoints;
-import org.dunmore.weft.server.client.pusher.PushApi;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -16,6 +14,7 @@ import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.keys.KeysApi;
 import org.dunmore.weft.server.client.levels.LevelEdits;
+import org.dunmore.weft.server.client.pusher.PushApi;
 import org.dunmore.weft.server.client.room.Aliases;
 import org.dunmore.weft.server.client.room.CatchUpInterceptor;
 import org.dunmore.weft.server.client.room.CreateRoomEndpoint;
@@ -40,6 +39,7 @@ import org.dunmore.weft.server.client.status.StatusEndpoints;
 import org.dunmore.weft.server.client.sync.TimelineApi;
 import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
+import org.dunmore.weft.server.client.userdata.PushRuleEndpoints;
 import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.client.userdata.TypingUsers;
 import org.dunmore.weft.server.http.Router;
@@ -146,8 +146,8 @@ public final class ClientApi {
                         this::getView)
                 .startChecks();
         timeline.setSyncExtension(keys.getSyncExtension());
-new PushRuleEndpoints(accountData).addRoutes(routes);
-PushApi.startPushing(context, routes, devices, timeline.getServices(), keys.getSyncExtension()::withholdsRoom);
+        new PushRuleEndpoints(accountData).addRoutes(routes);
+        PushApi.startPushing(context, routes, devices, timeline.getServices(), keys.getSyncExtension()::withholdsRoom);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();

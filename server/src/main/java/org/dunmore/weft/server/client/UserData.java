@@ -1,12 +1,12 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.server.client.push.PushRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.render.Viewer;
@@ -92,6 +92,8 @@ record UserData(
         return memberships.isInviteDeclined(userId, room);
     }
 
-@Override
-public PushRules getPushRules(String userId) { return accountData.getPushRules(userId); }
+    @Override
+    public PushRules getPushRules(String userId) {
+        return accountData.getPushRules(userId);
+    }
 }

@@ -120,7 +120,8 @@ public record ServerConfig(
             Set<InetAddress> trustedProxies,
             String publicUrl,
             RoomVersion defaultRoomVersion,
-            int maxEncryptedMembers, List<String> pushGateways,
+            int maxEncryptedMembers,
+            List<String> pushGateways,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
         public static final int DEFAULT_MAX_ENCRYPTED_MEMBERS = 250;
@@ -135,7 +136,9 @@ public record ServerConfig(
                     readPublicUrl(table),
                     readRoomVersion(table),
                     table.getCount("max_encrypted_members", "users", DEFAULT_MAX_ENCRYPTED_MEMBERS, 4096),
-table.getStrings("push_gateways", "https://ntfy.example.org").stream().map(url -> parseBaseUrl(table, "push_gateways", url)).toList(),
+                    table.getStrings("push_gateways", "https://ntfy.example.org").stream()
+                            .map(url -> parseBaseUrl(table, "push_gateways", url))
+                            .toList(),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),
@@ -146,11 +149,12 @@ table.getStrings("push_gateways", "https://ntfy.example.org").stream().map(url -
         private static String readPublicUrl(TomlTable table) {
             String url = table.getString("public_url", "");
             return url.isEmpty() ? url : parseBaseUrl(table, "public_url", url);
-}
+        }
 
-private static String parseBaseUrl(TomlTable table, String key, String url) {
-if (!url.matches("https?://[^\\s/?#@]+(/[^\\s?#]*)?")) {
-                throw table.createError(key, "expected a URL such as \"https://chat.example.org\", found \"" + url + "\"");
+        private static String parseBaseUrl(TomlTable table, String key, String url) {
+            if (!url.matches("https?://[^\\s/?#@]+(/[^\\s?#]*)?")) {
+                throw table.createError(
+                        key, "expected a URL such as \"https://chat.example.org\", found \"" + url + "\"");
             }
             return url.replaceFirst("/+$", "");
         }

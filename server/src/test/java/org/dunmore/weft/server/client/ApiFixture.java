@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
@@ -64,7 +64,7 @@ final class ApiFixture implements TimeSource, CommitGate {
 
     InetAddress clientAddress = InetAddress.getLoopbackAddress();
     boolean storageAvailable = true;
-List<String> pushGateways = List.of();
+    List<String> pushGateways = List.of();
     RoomRegistry rooms;
     ClientApi api;
 
@@ -127,7 +127,8 @@ List<String> pushGateways = List.of();
                 Set.of(),
                 "",
                 RoomVersion.WEFT_2,
-                ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS, pushGateways,
+                ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS,
+                pushGateways,
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);

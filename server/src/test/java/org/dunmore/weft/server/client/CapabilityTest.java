@@ -36,7 +36,10 @@ class CapabilityTest {
     void noPushGatewayIsAllowedByDefault() {
         amal.get("/.well-known/matrix/client").assertBody("{'m.homeserver':{'base_url':'http://a.test'}}");
         amal.get("/pushers").assertBody("{'pushers':[]}");
-        amal.post("/pushers/set", "{'kind':'http','app_id':'a','pushkey':'k','data':{'url':'https://push.test/_matrix/push/v1/notify'}}").assertError(403, "M_FORBIDDEN");
+        amal.post(
+                        "/pushers/set",
+                        "{'kind':'http','app_id':'a','pushkey':'k','data':{'url':'https://push.test/_matrix/push/v1/notify'}}")
+                .assertError(403, "M_FORBIDDEN");
     }
 
     @Test

@@ -52,7 +52,7 @@ final class FakeGateway implements RoomGateway {
     RecoveryGate recovery = new FinishedRecovery();
     ReplicatedStore replicatedStore;
     int syncedResponseCount;
-boolean logVerified = true;
+    boolean logVerified = true;
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
@@ -71,9 +71,11 @@ boolean logVerified = true;
     }
 
     @Override
-public void syncBeforeResponse() { syncedResponseCount++; }
+    public void syncBeforeResponse() {
+        syncedResponseCount++;
+    }
 
-@Override
+    @Override
     public ServerLogGate getServerLog() {
         return new ServerLogGate() {
             @Override
@@ -97,9 +99,11 @@ public void syncBeforeResponse() { syncedResponseCount++; }
             }
 
             @Override
-public boolean mayBeRolledBack() { return !logVerified; }
+            public boolean mayBeRolledBack() {
+                return !logVerified;
+            }
 
-@Override
+            @Override
             public boolean awaitsRecoveryKey() {
                 return false;
             }

@@ -16,7 +16,7 @@ final class FakeMailbox implements MailboxGateway {
     final Map<String, MailboxGateway.Availability> availabilities = new HashMap<>();
     final Map<String, byte[]> recordBodies = new HashMap<>();
     final Map<String, byte[]> patchBodies = new HashMap<>();
-MailboxHandler handler;
+    MailboxHandler handler;
     boolean isFull;
     private final List<Runnable> deliveries = new ArrayList<>();
     private long appliedCount;
@@ -35,9 +35,11 @@ MailboxHandler handler;
     }
 
     @Override
-public byte[] findPatchBody(String userId) { return patchBodies.get(userId); }
+    public byte[] findPatchBody(String userId) {
+        return patchBodies.get(userId);
+    }
 
-@Override
+    @Override
     public byte[] findRecordBody(String userId) {
         return recordBodies.get(userId);
     }

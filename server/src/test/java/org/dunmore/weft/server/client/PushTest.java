@@ -1,30 +1,31 @@
 package org.dunmore.weft.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import java.net.InetSocketAddress;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.JsonNode;
-import org.junit.jupiter.api.BeforeEach;
-import org.dunmore.weft.core.codec.Json;
-import org.junit.jupiter.api.Timeout;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import com.sun.net.httpserver.HttpServer;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 class PushTest {
     private static final String RULES = "/pushrules/global/";
@@ -47,7 +48,10 @@ class PushTest {
         gateway = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, NOTIFY_PATH, exchange -> {
             int status = gatewayStatus;
             byte[] response = gatewayResponse.getBytes(UTF_8);
-            notifications.add(Json.MAPPER.readTree(exchange.getRequestBody().readAllBytes()).withObjectProperty("notification").put("status", status));
+            notifications.add(Json.MAPPER
+                    .readTree(exchange.getRequestBody().readAllBytes())
+                    .withObjectProperty("notification")
+                    .put("status", status));
             exchange.sendResponseHeaders(status, response.length);
             exchange.getResponseBody().write(response);
             exchange.close();
@@ -74,11 +78,13 @@ class PushTest {
         bo.delete(RULES + "content/b", "").assertOk();
         bo.put(RULES + "override/.m.rule.master/enabled", "{'enabled':true}").assertOk();
         bo.put(RULES + "content/a/actions", "{'actions':['notify']}").assertOk();
-        bo.get(RULES + "content/a").assertBody("{'rule_id':'a','pattern':'x','actions':['notify'],'default':false,'enabled':true}");
+        bo.get(RULES + "content/a")
+                .assertBody("{'rule_id':'a','pattern':'x','actions':['notify'],'default':false,'enabled':true}");
         bo.get(RULES + "override/.m.rule.master/enabled").assertBody("{'enabled':true}");
         JsonNode ruleSet = bo.get("/pushrules/").assertOk();
         assertThat(ruleSet.at("/global/content").findValuesAsString("rule_id")).containsExactly("d", "c", "a");
-        assertThat(bo.get("/sync?since=" + token).assertOk().at("/account_data/events/0/content")).isEqualTo(ruleSet);
+        assertThat(bo.get("/sync?since=" + token).assertOk().at("/account_data/events/0/content"))
+                .isEqualTo(ruleSet);
     }
 
     @Test
@@ -89,7 +95,8 @@ class PushTest {
         bo.put(RULES + "room/a?before=b", "{'actions':[]}").assertError(404, "M_NOT_FOUND");
         bo.put(RULES + "override/.m.rule.master/enabled", "{'enabled':1}").assertError(400, "M_BAD_JSON");
         bo.delete(RULES + "override/.m.rule.master", "").assertError(400, "M_INVALID_PARAM");
-        bo.put(RULES + "override/a", "{'actions':[],'conditions':[" + "{'kind':'a'},".repeat(128) + "{'kind':'a'}]}").assertError(413, "M_TOO_LARGE");
+        bo.put(RULES + "override/a", "{'actions':[],'conditions':[" + "{'kind':'a'},".repeat(128) + "{'kind':'a'}]}")
+                .assertError(413, "M_TOO_LARGE");
     }
 
     @ParameterizedTest
@@ -112,7 +119,10 @@ class PushTest {
             0 | x           | 'unknown'
             """)
     void countsFollowEachCondition(int highlightCount, String text, String condition) {
-        bo.put(RULES + "override/a", "{'conditions':[{'kind':" + condition + "}]," + HIGHLIGHT + "}").assertOk();
+        bo.put("/rooms/" + roomId + "/state/m.room.member/" + bo.id, "{'membership':'join','displayname':'Bo'}")
+                .assertOk();
+        bo.put(RULES + "override/a", "{'conditions':[{'kind':" + condition + "}]," + HIGHLIGHT + "}")
+                .assertOk();
         amal.sendText(roomId, text).assertOk();
         assertCounts("", 1, highlightCount);
     }
@@ -124,7 +134,11 @@ class PushTest {
         String token = assertCounts("", 2, 1);
         bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
         token = assertCounts(token, 1, 1);
-        bo.put(RULES + "override/mute", "{'actions':[],'conditions':[{'kind':'event_match','key':'room_id','pattern':'" + roomId + "'}]}").assertOk();
+        bo.put(
+                        RULES + "override/mute",
+                        "{'actions':[],'conditions':[{'kind':'event_match','key':'room_id','pattern':'" + roomId
+                                + "'}]}")
+                .assertOk();
         token = assertCounts(token, 0, 0);
         bo.delete(RULES + "override/mute", "").assertOk();
         bo.delete(RULES + "room/" + roomId, "").assertOk();
@@ -135,7 +149,9 @@ class PushTest {
     void gatewayGetsOnlyWhatTheRulesAndTheFormatSelect() throws InterruptedException {
         amal.sendText(roomId, "first").assertOk();
         JsonNode notification = takeNotification();
-        assertThat(Stream.of("/content/body", "/room_name", "/sender", "/devices/0/pushkey").map(path -> notification.at(path).stringValue())).containsExactly("first", "Ward", amal.id, "key");
+        assertThat(Stream.of("/content/body", "/room_name", "/sender", "/devices/0/pushkey")
+                        .map(path -> notification.at(path).stringValue()))
+                .containsExactly("first", "Ward", amal.id, "key");
 
         setPusher(bo, NOTIFY_PATH, ",'format':'event_id_only'").assertOk();
         bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
@@ -181,12 +197,16 @@ class PushTest {
         List<String> mentionIds = new ArrayList<>();
         String lastId = "";
         for (int index = 0; index < 5000; index++) {
-            if (index % 2000 == 0) { mentionIds.add(sendMention(cy)); }
+            if (index % 2000 == 0) {
+                mentionIds.add(sendMention(cy));
+            }
             lastId = cy.sendText(roomId, "text").getString("event_id");
         }
         mentionIds.add(sendMention(cy));
         server.pullFrom(remoteServer, roomId);
-        for (String mentionId : mentionIds) { assertThat(takeAcceptedId()).isEqualTo(mentionId); }
+        for (String mentionId : mentionIds) {
+            assertThat(takeAcceptedId()).isEqualTo(mentionId);
+        }
         ApiFixture.runOnLoop(() -> server.nowMillis += 3000);
         assertThat(takeAcceptedId()).isEqualTo(lastId);
         String nextId = sendMention(amal);
@@ -199,33 +219,47 @@ class PushTest {
         gatewayResponse = "{\"rejected\":[\"key\"]}";
         String eventId = sendMention(amal);
         assertThat(takeAcceptedId()).isEqualTo(eventId);
-        while (!bo.get("/pushers").assertOk().get("pushers").isEmpty()) { ApiFixture.awaitScheduledTasks(10); }
+        while (!bo.get("/pushers").assertOk().get("pushers").isEmpty()) {
+            ApiFixture.awaitScheduledTasks(10);
+        }
     }
 
     @Test
     void pusherNeedsAnAllowedUrlAndEndsWithItsLogin() {
-        for (String suffix : List.of("/other", "/.." + NOTIFY_PATH, NOTIFY_PATH + "?a")) { setPusher(bo, suffix, "").assertError(403, "M_FORBIDDEN"); }
+        for (String suffix : List.of("/other", "/.." + NOTIFY_PATH, NOTIFY_PATH + "?a")) {
+            setPusher(bo, suffix, "").assertError(403, "M_FORBIDDEN");
+        }
         setPusher(amal, NOTIFY_PATH, "").assertOk();
         bo.get("/pushers").assertBody("{'pushers':[]}");
         amal.post("/logout", "{}").assertOk();
-        ApiFixture.runOnLoop(() -> assertThat(server.store.listKeys(Table.PUSHERS.createKey())).isEmpty());
+        ApiFixture.runOnLoop(() ->
+                assertThat(server.store.listKeys(Table.PUSHERS.createKey())).isEmpty());
     }
 
     @Test
     void rulesAndPushersReturnFromTheServerLog() {
         bo.put(RULES + "room/" + roomId, "{'actions':[]}").assertOk();
-        ApiFixture restored = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(new ApiFixture(server, server.addReplacedLog(server.store, new MemoryStore())))).join();
+        ApiFixture restored = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
+                        new ApiFixture(server, server.addReplacedLog(server.store, new MemoryStore()))))
+                .join();
         for (String path : List.of("/pushers", "/pushrules/")) {
-            assertThat(restored.new User(bo.id, bo.accessToken).get(path).assertOk()).isEqualTo(bo.get(path).assertOk());
+            assertThat(restored.new User(bo.id, bo.accessToken).get(path).assertOk())
+                    .isEqualTo(bo.get(path).assertOk());
         }
     }
 
     private Reply setPusher(User user, String path, String dataProperties) {
-        return user.post("/pushers/set", "{'kind':'http','app_id':'app','pushkey':'key','app_display_name':'a','device_display_name':'d','lang':'en','data':{'url':'%s'%s}}".formatted(server.pushGateways.getFirst() + path, dataProperties));
+        return user.post(
+                "/pushers/set",
+                "{'kind':'http','app_id':'app','pushkey':'key','app_display_name':'a','device_display_name':'d','lang':'en','data':{'url':'%s'%s}}"
+                        .formatted(server.pushGateways.getFirst() + path, dataProperties));
     }
 
     private String sendMention(User sender) {
-        return sender.put("/rooms/" + roomId + "/send/m.room.message/" + sentCount++, "{'msgtype':'m.text','body':'x','m.mentions':{'user_ids':['@bo:a.test']}}").getString("event_id");
+        return sender.put(
+                        "/rooms/" + roomId + "/send/m.room.message/" + sentCount++,
+                        "{'msgtype':'m.text','body':'x','m.mentions':{'user_ids':['@bo:a.test']}}")
+                .getString("event_id");
     }
 
     private JsonNode takeNotification() throws InterruptedException {
@@ -234,14 +268,19 @@ class PushTest {
 
     private String takeAcceptedId() throws InterruptedException {
         JsonNode notification = takeNotification();
-        return notification.get("status").intValue() == 200 ? notification.get("event_id").stringValue() : takeAcceptedId();
+        return notification.get("status").intValue() == 200
+                ? notification.get("event_id").stringValue()
+                : takeAcceptedId();
     }
 
     /** Returns the next sync token. */
     private String assertCounts(String token, int notificationCount, int highlightCount) {
         JsonNode response = bo.get("/sync?since=" + token).assertOk();
         JsonNode counts = response.at("/rooms/join").required(roomId).required("unread_notifications");
-        assertThat(List.of(counts.get("notification_count").intValue(), counts.get("highlight_count").intValue())).containsExactly(notificationCount, highlightCount);
+        assertThat(List.of(
+                        counts.get("notification_count").intValue(),
+                        counts.get("highlight_count").intValue()))
+                .containsExactly(notificationCount, highlightCount);
         return response.get("next_batch").stringValue();
     }
 }

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.federation.mailbox.MailboxHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.federation.mailbox.MailboxHandler;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,60 +103,78 @@ class RemoteKeysTest {
         assertThat(poll.join().assertOk().findValuesAsString("text")).containsExactly("second");
     }
 
+    @Test
+    void patchKeepsTheDevicesThatItDoesNotName() {
+        MailboxHandler handler = remoteServer.gateway.mailbox.handler;
+        String lostDevice = bo.renderIdentity().replace(bo.id, "LOST");
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        mailbox.recordBodies.put(
+                bo.user.id,
+                "{'device_keys':{'LOST':%s,'%s':%s}}"
+                        .formatted(
+                                TestDevice.addSignatures(lostDevice, "{}"),
+                                bo.id,
+                                TestDevice.addSignatures(bo.renderIdentity(), "{}"))
+                        .replace('\'', '"')
+                        .getBytes(UTF_8));
+        handler.clearPatch(bo.user.id);
+        assertThat(handler.createPatchBody(bo.user.id)).isEmpty();
 
-@Test
-void patchKeepsTheDevicesThatItDoesNotName() {
-MailboxHandler handler = remoteServer.gateway.mailbox.handler;
-String lostDevice = bo.renderIdentity().replace(bo.id, "LOST");
-mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
-mailbox.recordBodies.put(bo.user.id, "{'device_keys':{'LOST':%s,'%s':%s}}".formatted(TestDevice.addSignatures(lostDevice, "{}"), bo.id, TestDevice.addSignatures(bo.renderIdentity(), "{}")).replace('\'', '"').getBytes(UTF_8));
-handler.clearPatch(bo.user.id);
-assertThat(handler.createPatchBody(bo.user.id)).isEmpty();
+        bo.uploadKeys("fallback_keys", "second").assertOk();
+        mailbox.patchBodies.put(bo.user.id, handler.createPatchBody(bo.user.id));
+        assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id).propertyNames())
+                .containsExactly("LOST", bo.id);
+        assertThat(amal.claimKey(bo)).isEqualTo("second");
 
-bo.uploadKeys("fallback_keys", "second").assertOk();
-mailbox.patchBodies.put(bo.user.id, handler.createPatchBody(bo.user.id));
-assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id).propertyNames()).containsExactly("LOST", bo.id);
-assertThat(amal.claimKey(bo)).isEqualTo("second");
+        bo.user.post("/logout", "{}").assertOk();
+        mailbox.patchBodies.put(bo.user.id, handler.createPatchBody(bo.user.id));
+        assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id).propertyNames())
+                .containsExactly("LOST");
+    }
 
-bo.user.post("/logout", "{}").assertOk();
-mailbox.patchBodies.put(bo.user.id, handler.createPatchBody(bo.user.id));
-assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id).propertyNames()).containsExactly("LOST");
-}
+    @Test
+    void oneServerCannotDrainOneTimeKeys() {
+        bo.uploadKeys("one_time_keys", "a", "b", "c", "d", "e").assertOk();
+        assertThat(IntStream.range(0, 5).mapToObj(_ -> amal.claimKey(bo)))
+                .containsExactly("a", "b", "c", "fallback", "fallback");
+        assertThat(bo.claimKey(bo)).isEqualTo("d");
+        bo.uploadKeys("one_time_keys", "f").assertOk();
+        assertThat(amal.claimKey(bo)).isEqualTo("e");
+    }
 
-@Test
-void oneServerCannotDrainOneTimeKeys() {
-bo.uploadKeys("one_time_keys", "a", "b", "c", "d", "e").assertOk();
-assertThat(IntStream.range(0, 5).mapToObj(_ -> amal.claimKey(bo))).containsExactly("a", "b", "c", "fallback", "fallback");
-assertThat(bo.claimKey(bo)).isEqualTo("d");
-bo.uploadKeys("one_time_keys", "f").assertOk();
-assertThat(amal.claimKey(bo)).isEqualTo("e");
-}
+    @Test
+    void replyToAClaimWaitsForTheDisk() {
+        bo.uploadKeys("one_time_keys", "a").assertOk();
+        assertThat(amal.claimKey(bo)).isEqualTo("a");
+        assertThat(remoteServer.gateway.syncedResponseCount).isEqualTo(1);
+    }
 
-@Test
-void replyToAClaimWaitsForTheDisk() {
-bo.uploadKeys("one_time_keys", "a").assertOk();
-assertThat(amal.claimKey(bo)).isEqualTo("a");
-assertThat(remoteServer.gateway.syncedResponseCount).isEqualTo(1);
-}
+    @Test
+    void deeplyNestedKeyHidesNoDevice() {
+        String property = "{'nested':" + "[".repeat(61) + "]".repeat(61) + ",";
+        bo.user
+                .post("/keys/upload", "{'fallback_keys':{'a:b':" + property + "'key':'a'}}}")
+                .assertError(400, "M_BAD_JSON");
+        bo.user
+                .post(
+                        "/keys/upload",
+                        "{'device_keys':" + property
+                                + TestDevice.addSignatures(bo.renderIdentity(), "{}")
+                                        .substring(1) + "}")
+                .assertError(400, "M_BAD_JSON");
+        assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id).propertyNames())
+                .containsExactly(bo.id);
+    }
 
-@Test
-void deeplyNestedKeyHidesNoDevice() {
-String property = "{'nested':" + "[".repeat(61) + "]".repeat(61) + ",";
-bo.user.post("/keys/upload", "{'fallback_keys':{'a:b':" + property + "'key':'a'}}}").assertError(400, "M_BAD_JSON");
-bo.user.post("/keys/upload", "{'device_keys':" + property + TestDevice.addSignatures(bo.renderIdentity(), "{}").substring(1) + "}").assertError(400, "M_BAD_JSON");
-assertThat(amal.queryKeys(bo.user.id).get("device_keys").get(bo.user.id).propertyNames()).containsExactly(bo.id);
-}
-
-@Test
-void keysAreForwardedAfterTheirSenderHasLeft() {
-String roomId = createDirectChat().getString("room_id");
-remoteServer.pullFrom(server, roomId);
-bo.user.joinRoom(roomId).assertOk();
-bo.user.post("/rooms/" + roomId + "/leave", "{}").assertOk();
-server.pullFrom(remoteServer, roomId);
-assertThat(mailbox.handler.listSharedRoomServers("b.test", "a.test")).contains("a.test");
-}
-
+    @Test
+    void keysAreForwardedAfterTheirSenderHasLeft() {
+        String roomId = createDirectChat().getString("room_id");
+        remoteServer.pullFrom(server, roomId);
+        bo.user.joinRoom(roomId).assertOk();
+        bo.user.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        assertThat(mailbox.handler.listSharedRoomServers("b.test", "a.test")).contains("a.test");
+    }
 
     /** Returns the recipient's long poll. */
     private CompletableFuture<Reply> sendEventAheadOfKey(String roomId, String text) {

@@ -3,8 +3,6 @@ package org.dunmore.weft.server.client.keys;
 import java.util.Collection;
 import java.util.Set;
 import org.dunmore.weft.federation.mailbox.MailboxHandler;
-import org.dunmore.weft.server.client.common.JsonFields;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Connects the mailbox with this server's keys, inboxes and encrypted rooms. */
 record KeyMailboxHandler(
@@ -18,13 +16,17 @@ record KeyMailboxHandler(
     @Override
     public byte[] createRecordBody(String userId) {
         return localKeys.getUserKeys(userId).toBody();
-}
+    }
 
-@Override
-public byte[] createPatchBody(String userId) { return localKeys.createPatch(userId).toBody(); }
+    @Override
+    public byte[] createPatchBody(String userId) {
+        return localKeys.createPatch(userId).toBody();
+    }
 
-@Override
-public void clearPatch(String userId) { localKeys.clearPatch(userId); }
+    @Override
+    public void clearPatch(String userId) {
+        localKeys.clearPatch(userId);
+    }
 
     @Override
     public void handleRecordChange(String userId) {

@@ -54,12 +54,18 @@ final class KeyQueries {
 
     @Nullable
     UserKeys findUserKeys(String userId) {
-        if (!isLocal(userId)) { return remoteKeys.findUserKeys(userId); }
-// The record that other servers have returned can name devices which this disk has lost.
-UserKeys published = context.gateway().getServerLog().mayLackRows() ? remoteKeys.findUserKeys(userId, localKeys.createPatch(userId).toBody()) : null;
-UserKeys keys = localKeys.getUserKeys(userId);
-if (published != null) { keys.applyPatch(new JsonFields(published.object())); }
-return keys;
+        if (!isLocal(userId)) {
+            return remoteKeys.findUserKeys(userId);
+        }
+        // The record that other servers have returned can name devices which this disk has lost.
+        UserKeys published = context.gateway().getServerLog().mayLackRows()
+                ? remoteKeys.findUserKeys(userId, localKeys.createPatch(userId).toBody())
+                : null;
+        UserKeys keys = localKeys.getUserKeys(userId);
+        if (published != null) {
+            keys.applyPatch(new JsonFields(published.object()));
+        }
+        return keys;
     }
 
     CompletableFuture<Response> queryKeys(Request request, Session session) {
@@ -133,8 +139,8 @@ return keys;
         response.putObject(ONE_TIME_KEYS);
         context.gateway().syncBeforeResponse();
         parseClaims(query)
-                .forEach((device, algorithm) ->
-                        addClaimedKey(response, device, oneTimeKeys.claimKey(device, algorithm, query.getString("origin"))));
+                .forEach((device, algorithm) -> addClaimedKey(
+                        response, device, oneTimeKeys.claimKey(device, algorithm, query.getString("origin"))));
         return response;
     }
 

@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.keys;
 
-import tools.jackson.databind.node.ArrayNode;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -16,6 +15,7 @@ import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The identity, fallback and cross-signing keys of this server's users. All are in the server log. */
@@ -29,16 +29,16 @@ final class LocalKeys {
     private static final String FALLBACK_TIMESTAMP = "fallback_ts";
 
     private static final String CHANGED_DEVICES = "devices";
-private static final String CHANGED_CROSS_SIGNING_KEYS = "cross_signing_keys";
-private static final int MAX_DELETIONS_PER_PATCH = 100;
+    private static final String CHANGED_CROSS_SIGNING_KEYS = "cross_signing_keys";
+    private static final int MAX_DELETIONS_PER_PATCH = 100;
 
-private final ServerContext context;
+    private final ServerContext context;
     private final Devices devices;
     private final JsonTable deviceRows;
     private final JsonTable crossSigningKeys;
 
-/** By user, the names of the keys that have changed since the last published record. */
-private final JsonTable changedNames;
+    /** By user, the names of the keys that have changed since the last published record. */
+    private final JsonTable changedNames;
 
     private Consumer<String> changeListener = _ -> {};
 
@@ -48,7 +48,7 @@ private final JsonTable changedNames;
         deviceRows = new JsonTable(context.store(), Table.DEVICE_KEYS);
         crossSigningKeys = new JsonTable(context.store(), Table.CROSS_SIGNING_KEYS);
         changedNames = new JsonTable(context.store(), Table.KEY_CHANGES);
-for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DEVICES, Table.ACCOUNTS)) {
+        for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DEVICES, Table.ACCOUNTS)) {
             new JsonTable(context.store(), table)
                     .addReturnListener(context.gateway().getReplicatedStore(), key -> changeListener.accept(key[0]));
         }
@@ -88,13 +88,18 @@ for (Table table : List.of(Table.DEVICE_KEYS, Table.CROSS_SIGNING_KEYS, Table.DE
     }
 
     UserKeys createPatch(String userId) {
-JsonFields names = readChangedNames(userId);
-return getUserKeys(userId).selectPatch(names.getStrings(CHANGED_DEVICES), names.getStrings(CHANGED_CROSS_SIGNING_KEYS));
-}
+        JsonFields names = readChangedNames(userId);
+        return getUserKeys(userId)
+                .selectPatch(names.getStrings(CHANGED_DEVICES), names.getStrings(CHANGED_CROSS_SIGNING_KEYS));
+    }
 
-void clearPatch(String userId) { if (changedNames.contains(userId)) { changedNames.delete(userId); } }
+    void clearPatch(String userId) {
+        if (changedNames.contains(userId)) {
+            changedNames.delete(userId);
+        }
+    }
 
-@Nullable
+    @Nullable
     ObjectNode findDeviceKeys(DeviceAddress device) {
         ObjectNode row = findRow(device);
         return row == null ? null : row.withObjectProperty(UserKeys.DEVICE_KEYS);
@@ -117,7 +122,7 @@ void clearPatch(String userId) { if (changedNames.contains(userId)) { changedNam
     void deleteDeviceKeys(DeviceAddress device) {
         if (deviceRows.contains(device.toKey())) {
             deviceRows.delete(device.toKey());
-recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
+            recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
         }
     }
 
@@ -186,20 +191,22 @@ recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
     private void putRow(DeviceAddress device, ObjectNode row) {
         deviceRows.put(row, device.toKey());
         recordChange(device.userId(), CHANGED_DEVICES, device.deviceId());
-}
+    }
 
-private void recordChange(String userId, String section, String name) {
-JsonFields row = readChangedNames(userId);
-List<String> previousNames = row.getStrings(section);
-ArrayNode names = row.object().putArray(section).add(name);
-previousNames.stream().filter(previous -> !previous.equals(name)).forEach(previous -> {
-if (names.size() < MAX_DELETIONS_PER_PATCH || deviceRows.contains(userId, previous)) { names.add(previous); }
-});
-changedNames.put(row.object(), userId);
-changeListener.accept(userId);
-}
+    private void recordChange(String userId, String section, String name) {
+        JsonFields row = readChangedNames(userId);
+        List<String> previousNames = row.getStrings(section);
+        ArrayNode names = row.object().putArray(section).add(name);
+        previousNames.stream().filter(previous -> !previous.equals(name)).forEach(previous -> {
+            if (names.size() < MAX_DELETIONS_PER_PATCH || deviceRows.contains(userId, previous)) {
+                names.add(previous);
+            }
+        });
+        changedNames.put(row.object(), userId);
+        changeListener.accept(userId);
+    }
 
-private JsonFields readChangedNames(String userId) {
-return new JsonFields(Objects.requireNonNullElseGet(changedNames.find(userId), JsonFields::createObject));
+    private JsonFields readChangedNames(String userId) {
+        return new JsonFields(Objects.requireNonNullElseGet(changedNames.find(userId), JsonFields::createObject));
     }
 }

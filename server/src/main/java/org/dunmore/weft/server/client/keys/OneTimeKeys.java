@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client.keys;
 
-import java.util.Objects;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.store.Table;
@@ -33,7 +33,7 @@ final class OneTimeKeys {
     private static final String RUN_ID = "run_id";
     private static final String CLAIMED_HASHES = "hashes";
     private static final String LAST_CLAIM = "last_claim";
-private static final String CLAIM_COUNTS = "claim_counts";
+    private static final String CLAIM_COUNTS = "claim_counts";
 
     private final ServerContext context;
     private final LocalKeys localKeys;
@@ -83,19 +83,22 @@ private static final String CLAIM_COUNTS = "claim_counts";
                 .limit(Math.max(0, keys.size() - MAX_KEYS_PER_DEVICE))
                 .toList());
         writeKeys(device, keys, JsonFields.createObject());
-}
+    }
 
     /**
- * Returns an object with the oldest one-time key, which it deletes, or else with the fallback key. Another server gets no
- * one-time key once it has claimed more since the device's last upload than remain.
- */
+     * Returns an object with the oldest one-time key, which it deletes, or else with the fallback key. Another server gets no
+     * one-time key once it has claimed more since the device's last upload than remain.
+     */
     @Nullable
     ObjectNode claimKey(DeviceAddress device, String algorithm, String serverName) {
         ObjectNode keys = readKeys(device);
         ObjectNode claimed = UserKeys.selectKey(keys, algorithm);
-        ObjectNode claimCounts = Objects.requireNonNullElseGet(pools.find(device.toKey()), JsonFields::createObject).withObjectProperty(CLAIM_COUNTS);
-int claimCount = claimCounts.path(serverName).intValue(0);
-if (claimed == null || (claimCount > keys.size() && !serverName.equals(context.serverName())) || !context.commitGate().isStorageAvailable()) {
+        ObjectNode claimCounts = Objects.requireNonNullElseGet(pools.find(device.toKey()), JsonFields::createObject)
+                .withObjectProperty(CLAIM_COUNTS);
+        int claimCount = claimCounts.path(serverName).intValue(0);
+        if (claimed == null
+                || (claimCount > keys.size() && !serverName.equals(context.serverName()))
+                || !context.commitGate().isStorageAvailable()) {
             return UserKeys.selectKey(localKeys.getFallbackKeys(device), algorithm);
         }
         ObjectNode row = JsonFields.createObject();
@@ -131,7 +134,8 @@ if (claimed == null || (claimCount > keys.size() && !serverName.equals(context.s
                 JsonFields.createObject()
                         .put(RUN_ID, runId)
                         .put(LAST_CLAIM, getLastClaim(device))
-                        .set(KEYS, keys).set(CLAIM_COUNTS, claimCounts),
+                        .set(KEYS, keys)
+                        .set(CLAIM_COUNTS, claimCounts),
                 device.toKey());
         changeListener.accept(device.userId());
     }

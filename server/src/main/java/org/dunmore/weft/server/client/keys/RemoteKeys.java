@@ -46,16 +46,16 @@ final class RemoteKeys {
     @Nullable
     UserKeys findUserKeys(String userId) {
         return mailbox.hasRecord(userId) ? findUserKeys(userId, mailbox.findPatchBody(userId)) : null;
-}
+    }
 
-/** Returns the replicated record with {@code patchBody} applied, or null if either is malformed. */
-@Nullable
-UserKeys findUserKeys(String userId, byte @Nullable [] patchBody) {
-try {
-JsonFields record = parseBody(mailbox.findRecordBody(userId));
-new UserKeys(record.object()).applyPatch(parseBody(patchBody));
-return validateRecord(userId, record);
-} catch (MatrixException _) {
+    /** Returns the replicated record with {@code patchBody} applied, or null if either is malformed. */
+    @Nullable
+    UserKeys findUserKeys(String userId, byte @Nullable [] patchBody) {
+        try {
+            JsonFields record = parseBody(mailbox.findRecordBody(userId));
+            new UserKeys(record.object()).applyPatch(parseBody(patchBody));
+            return validateRecord(userId, record);
+        } catch (MatrixException _) {
             return null;
         }
     }
@@ -153,12 +153,14 @@ return validateRecord(userId, record);
     }
 
     private static JsonFields parseBody(byte @Nullable [] body) {
-ObjectNode object = body == null || body.length == 0 ? JsonFields.createObject() : Json.parseObject(body);
-if (object == null) { throw MatrixException.createBadJsonError("the record is no JSON object"); }
-return new JsonFields(object);
-}
+        ObjectNode object = body == null || body.length == 0 ? JsonFields.createObject() : Json.parseObject(body);
+        if (object == null) {
+            throw MatrixException.createBadJsonError("the record is no JSON object");
+        }
+        return new JsonFields(object);
+    }
 
-private static UserKeys validateRecord(String userId, JsonFields record) {
+    private static UserKeys validateRecord(String userId, JsonFields record) {
         JsonFields devices = record.getObjectOrEmpty(UserKeys.DEVICE_KEYS);
         for (String deviceId : devices.object().propertyNames()) {
             KeyUploadEndpoint.validateIdentity(

@@ -19,9 +19,9 @@ final class SignedJson {
     static final String KEY_ID_PREFIX = "ed25519:";
 
     /** A device record and the reply to a claim nest a key, and are limited to {@link Json#MAX_DEPTH} as a whole. */
-private static final int MAX_KEY_DEPTH = 16;
+    private static final int MAX_KEY_DEPTH = 16;
 
-private static final ObjectWriter CANONICAL_WRITER = Json.MAPPER
+    private static final ObjectWriter CANONICAL_WRITER = Json.MAPPER
             .writer()
             .with(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
             .without(JsonWriteFeature.WRITE_HEX_UPPER_CASE);
@@ -66,19 +66,26 @@ private static final ObjectWriter CANONICAL_WRITER = Json.MAPPER
     }
 
     /** Throws {@link MatrixException} if {@code key} exceeds {@code maxBytes} or is nested too deeply. */
-static void requireLimits(String name, JsonNode key, int maxBytes) {
-JsonFields.requireSize(name, JsonFields.serializeValue(key), maxBytes);
-int depth = measureDepth(key);
-if (depth > MAX_KEY_DEPTH) {
-throw MatrixException.createBadJsonError(name + " is " + depth + " levels deep; the limit is " + MAX_KEY_DEPTH);
-}
-}
+    static void requireLimits(String name, JsonNode key, int maxBytes) {
+        JsonFields.requireSize(name, JsonFields.serializeValue(key), maxBytes);
+        int depth = measureDepth(key);
+        if (depth > MAX_KEY_DEPTH) {
+            throw MatrixException.createBadJsonError(
+                    name + " is " + depth + " levels deep; the limit is " + MAX_KEY_DEPTH);
+        }
+    }
 
-private static int measureDepth(JsonNode value) {
-return value.isContainer() ? 1 + value.valueStream().mapToInt(SignedJson::measureDepth).max().orElse(0) : 0;
-}
+    private static int measureDepth(JsonNode value) {
+        return value.isContainer()
+                ? 1
+                        + value.valueStream()
+                                .mapToInt(SignedJson::measureDepth)
+                                .max()
+                                .orElse(0)
+                : 0;
+    }
 
-private static void requireStringValues(JsonFields fields) {
+    private static void requireStringValues(JsonFields fields) {
         fields.object().propertyNames().forEach(fields::getString);
     }
 

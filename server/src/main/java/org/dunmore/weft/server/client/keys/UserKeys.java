@@ -19,24 +19,35 @@ record UserKeys(ObjectNode object) {
 
     private static final List<String> DEVICE_SECTIONS = List.of(DEVICE_KEYS, FALLBACK_KEYS);
 
-byte[] toBody() { return object.isEmpty() ? new byte[0] : JsonFields.serializeValue(object); }
+    byte[] toBody() {
+        return object.isEmpty() ? new byte[0] : JsonFields.serializeValue(object);
+    }
 
-/** Returns a patch with these devices and cross-signing keys. One that does not exist is null in it. */
-UserKeys selectPatch(List<String> deviceIds, List<String> crossSigningNames) {
-ObjectNode patch = JsonFields.createObject();
-DEVICE_SECTIONS.forEach(section -> deviceIds.forEach(deviceId -> patch.withObjectProperty(section).set(deviceId, object.path(section).get(deviceId))));
-crossSigningNames.forEach(name -> patch.set(name, object.get(name)));
-return new UserKeys(patch);
-}
+    /** Returns a patch with these devices and cross-signing keys. One that does not exist is null in it. */
+    UserKeys selectPatch(List<String> deviceIds, List<String> crossSigningNames) {
+        ObjectNode patch = JsonFields.createObject();
+        DEVICE_SECTIONS.forEach(section -> deviceIds.forEach(deviceId -> patch.withObjectProperty(section)
+                .set(deviceId, object.path(section).get(deviceId))));
+        crossSigningNames.forEach(name -> patch.set(name, object.get(name)));
+        return new UserKeys(patch);
+    }
 
-/** Throws {@code MatrixException} if a section of either object is malformed. */
-void applyPatch(JsonFields patch) {
-patch.object().forEachEntry((name, value) -> object.set(name, DEVICE_SECTIONS.contains(name)
-? new JsonFields(object).getObjectOrEmpty(name).object().setAll(patch.getObject(name).object()).removeNulls() : value));
-object.removeNulls();
-}
+    /** Throws {@code MatrixException} if a section of either object is malformed. */
+    void applyPatch(JsonFields patch) {
+        patch.object()
+                .forEachEntry((name, value) -> object.set(
+                        name,
+                        DEVICE_SECTIONS.contains(name)
+                                ? new JsonFields(object)
+                                        .getObjectOrEmpty(name)
+                                        .object()
+                                        .setAll(patch.getObject(name).object())
+                                        .removeNulls()
+                                : value));
+        object.removeNulls();
+    }
 
-JsonNode getDeviceKeys() {
+    JsonNode getDeviceKeys() {
         return object.path(DEVICE_KEYS);
     }
 

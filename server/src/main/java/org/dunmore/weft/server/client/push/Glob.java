@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client.push;
 
-import org.dunmore.weft.server.http.MatrixException;
-import java.util.Locale;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Locale;
+import org.dunmore.weft.server.http.MatrixException;
 
 /** A pattern of a push rule, in which {@code *} matches any text and {@code ?} one character. It ignores case. */
 record Glob(String pattern) {
@@ -13,14 +13,17 @@ record Glob(String pattern) {
     Glob {
         pattern = pattern.toLowerCase(Locale.ROOT).replaceAll("\\*+", "*");
         if (hasWildcard(pattern) && pattern.codePointCount(0, pattern.length()) > MAX_WILDCARD_PATTERN_LENGTH) {
-            throw MatrixException.createInvalidParameterError("a pattern with wildcards exceeds " + MAX_WILDCARD_PATTERN_LENGTH + " characters");
+            throw MatrixException.createInvalidParameterError(
+                    "a pattern with wildcards exceeds " + MAX_WILDCARD_PATTERN_LENGTH + " characters");
         }
     }
 
     /** Matches all of {@code value} or, with {@code matchesWords}, any part that starts and ends at a word boundary. */
     boolean matchesText(String value, boolean matchesWords) {
         String text = value.toLowerCase(Locale.ROOT);
-        if (hasWildcard(pattern)) { return runAutomaton(text, matchesWords); }
+        if (hasWildcard(pattern)) {
+            return runAutomaton(text, matchesWords);
+        }
         return matchesWords ? containsWords(text, pattern) : pattern.equals(text);
     }
 
@@ -48,7 +51,9 @@ record Glob(String pattern) {
             boolean isWordBoundary = matchesWords && isBoundary(text, index);
             state |= isWordBoundary ? 1 : 0;
             state |= (state & stars) << 1;
-            if (index == text.length() || (isWordBoundary && (state & finalState) != 0)) { return (state & finalState) != 0; }
+            if (index == text.length() || (isWordBoundary && (state & finalState) != 0)) {
+                return (state & finalState) != 0;
+            }
             int codePoint = text.codePointAt(index);
             state = (state & stars) | ((state & (questionMarks | masks.get(codePoint))) << 1);
             index += Character.charCount(codePoint);
@@ -56,7 +61,10 @@ record Glob(String pattern) {
     }
 
     private static boolean isBoundary(String text, int index) {
-        return index == 0 || index == text.length() || !isWordCharacter(text.charAt(index - 1)) || !isWordCharacter(text.charAt(index));
+        return index == 0
+                || index == text.length()
+                || !isWordCharacter(text.charAt(index - 1))
+                || !isWordCharacter(text.charAt(index));
     }
 
     /** The specification counts only ASCII, so a keyword also matches in scripts without spaces. */
@@ -64,5 +72,7 @@ record Glob(String pattern) {
         return character == '_' || (character <= 'z' && Character.isLetterOrDigit(character));
     }
 
-    private static boolean hasWildcard(String text) { return text.contains("*") || text.contains("?"); }
+    private static boolean hasWildcard(String text) {
+        return text.contains("*") || text.contains("?");
+    }
 }

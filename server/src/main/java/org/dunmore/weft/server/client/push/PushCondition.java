@@ -1,16 +1,17 @@
 package org.dunmore.weft.server.client.push;
 
-import org.dunmore.weft.server.http.MatrixException;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.core.event.Identifiers;
 import java.util.Locale;
-import tools.jackson.core.JsonPointer;
-import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
-import java.util.stream.Collectors;
-import org.dunmore.weft.server.client.common.JsonFields;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
+
 /** A condition of a push rule. {@code userId} is the rule's owner, so that all users can share the predefined ones. */
 sealed interface PushCondition {
     /** Stands for the owner's ID in a predefined rule. */
@@ -30,43 +31,59 @@ sealed interface PushCondition {
                     throw MatrixException.createBadJsonError("value must be a string, an integer, a boolean or null");
                 }
                 boolean isArray = kind.equals("event_property_contains");
-                if (fields.getString("key").equals("room_id") && !isArray) { yield new InRoom(new Glob(value.stringValue(""))); }
+                if (fields.getString("key").equals("room_id") && !isArray) {
+                    yield new InRoom(new Glob(value.stringValue("")));
+                }
                 Property property = Property.parseKey(fields.getString("key"), isArray);
-                yield USER_PLACEHOLDER.equals(value.stringValue("")) ? new NamesUser(property) : new HasValue(property, value);
+                yield USER_PLACEHOLDER.equals(value.stringValue(""))
+                        ? new NamesUser(property)
+                        : new HasValue(property, value);
             }
             case "room_member_count" -> MemberCount.parseRange(fields.getString("is"));
             case "contains_display_name" -> new ContainsDisplayName();
-            case "sender_notification_permission" -> fields.getString("key").equals("room") ? new MayNotifyRoom() : new Unknown();
+            case "sender_notification_permission" ->
+                fields.getString("key").equals("room") ? new MayNotifyRoom() : new Unknown();
             default -> new Unknown();
         };
     }
 
     static PushCondition parseMatch(String key, String pattern) {
         Glob glob = new Glob(JsonFields.requireMaxBytes("pattern", pattern, Identifiers.MAX_BYTES));
-        if (key.equals("room_id")) { return new InRoom(glob); }
+        if (key.equals("room_id")) {
+            return new InRoom(glob);
+        }
         Property property = Property.parseKey(key, false);
-        return pattern.equals(USER_PLACEHOLDER) ? new NamesUser(property) : new Matches(property, glob, key.equals("content.body"));
+        return pattern.equals(USER_PLACEHOLDER)
+                ? new NamesUser(property)
+                : new Matches(property, glob, key.equals("content.body"));
     }
 
     /** A value of an event or, with {@code isArray}, the elements of an array. */
     record Property(JsonPointer pointer, boolean isArray) {
         /** {@code key} separates names with dots. A backslash precedes a dot or a backslash within a name. */
         static Property parseKey(String key, boolean isArray) {
-            String path = JsonFields.requireMaxBytes("key", key, Identifiers.MAX_BYTES).replace("~", "~0").replace("/", "~1");
-            return new Property(JsonPointer.compile(Stream.of(path.split(Pattern.quote("\\\\"), -1))
-                .map(part -> part.replace('.', '/').replace("\\/", ".")).collect(Collectors.joining("\\", "/", ""))), isArray);
+            String path = JsonFields.requireMaxBytes("key", key, Identifiers.MAX_BYTES)
+                    .replace("~", "~0")
+                    .replace("/", "~1");
+            return new Property(
+                    JsonPointer.compile(Stream.of(path.split(Pattern.quote("\\\\"), -1))
+                            .map(part -> part.replace('.', '/').replace("\\/", "."))
+                            .collect(Collectors.joining("\\", "/", ""))),
+                    isArray);
         }
 
         Stream<JsonNode> streamValues(PushEvent event) {
             JsonNode value = event.json().at(pointer);
-            if (value.isArray() != isArray) { return Stream.empty(); }
+            if (value.isArray() != isArray) {
+                return Stream.empty();
+            }
             return isArray ? value.valueStream() : Stream.of(value);
         }
     }
 
     record Matches(Property property, Glob glob, boolean matchesWords) implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
             JsonNode value = event.json().at(property.pointer());
             return value.isString() && glob.matchesText(value.stringValue(), matchesWords);
         }
@@ -74,12 +91,18 @@ public boolean matchesEvent(PushEvent event, @Nullable String userId) {
 
     record HasValue(Property property, JsonNode value) implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { return property.isArray() ? property.streamValues(event).anyMatch(value::equals) : value.equals(event.json().at(property.pointer())); }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return property.isArray()
+                    ? property.streamValues(event).anyMatch(value::equals)
+                    : value.equals(event.json().at(property.pointer()));
+        }
     }
 
     record NamesUser(Property property) implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { return userId != null && streamNamedUsers(event).anyMatch(userId::equals); }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return userId != null && streamNamedUsers(event).anyMatch(userId::equals);
+        }
 
         Stream<String> streamNamedUsers(PushEvent event) {
             return property.streamValues(event).filter(JsonNode::isString).map(JsonNode::stringValue);
@@ -89,17 +112,30 @@ public boolean matchesEvent(PushEvent event, @Nullable String userId) { return u
     /** {@link PushRules#selectForRoom} tests it once for all events of a room. */
     record InRoom(Glob glob) implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { throw new IllegalStateException("the rule for " + glob + " was not selected for a room"); }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            throw new IllegalStateException("the rule for " + glob + " was not selected for a room");
+        }
     }
 
     record MayNotifyRoom() implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { return event.mayNotifyRoom(); }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return event.mayNotifyRoom();
+        }
     }
 
     record ContainsDisplayName() implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { return userId != null && Glob.containsWords(event.json().path("content").path("body").stringValue("").toLowerCase(Locale.ROOT), event.getDisplayName(userId).toLowerCase(Locale.ROOT)); }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return userId != null
+                    && Glob.containsWords(
+                            event.json()
+                                    .path("content")
+                                    .path("body")
+                                    .stringValue("")
+                                    .toLowerCase(Locale.ROOT),
+                            event.getDisplayName(userId).toLowerCase(Locale.ROOT));
+        }
     }
 
     record MemberCount(int minCount, int maxCount) implements PushCondition {
@@ -107,7 +143,10 @@ public boolean matchesEvent(PushEvent event, @Nullable String userId) { return u
 
         static MemberCount parseRange(String text) {
             Matcher matcher = SYNTAX.matcher(text);
-            if (!matcher.matches()) { throw MatrixException.createInvalidParameterError("the property is must be a number after an optional ==, <, >, <= or >="); }
+            if (!matcher.matches()) {
+                throw MatrixException.createInvalidParameterError(
+                        "the property is must be a number after an optional ==, <, >, <= or >=");
+            }
             int count = Integer.parseInt(matcher.group(2));
             return switch (matcher.group(1)) {
                 case "<" -> new MemberCount(0, count - 1);
@@ -119,11 +158,16 @@ public boolean matchesEvent(PushEvent event, @Nullable String userId) { return u
         }
 
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { int count = event.countMembers(); return count >= minCount && count <= maxCount; }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            int count = event.countMembers();
+            return count >= minCount && count <= maxCount;
+        }
     }
 
     record Unknown() implements PushCondition {
         @Override
-public boolean matchesEvent(PushEvent event, @Nullable String userId) { return false; }
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return false;
+        }
     }
 }

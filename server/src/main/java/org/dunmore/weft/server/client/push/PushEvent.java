@@ -1,19 +1,20 @@
 package org.dunmore.weft.server.client.push;
 
-import tools.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
-import org.dunmore.weft.server.client.levels.LevelDocument;
-import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.event.EventBody;
-import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.core.auth.PowerLevels;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
 /** An event, as push rules see it. {@code room} is null for an invite to a room that this server lacks. */
 public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore) {
     public static PushEvent fromEvent(Room room, StoredEvent event, EventBody body) {
@@ -21,40 +22,60 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
     }
 
     /** Returns null unless clients get the event at {@code position} unredacted. */
-public static @Nullable PushEvent readEvent(RoomView view, int position) {
-StoredEvent event = view.getRoom().getEvent(position);
-ShownEvent shown = event.isAccepted() && !event.isMerge() ? view.showEvent(position, view.createDependencies()) : null;
-return shown == null || shown.redaction() != null ? null : fromEvent(view.getRoom(), event, shown.body());
-}
+    public static @Nullable PushEvent readEvent(RoomView view, int position) {
+        StoredEvent event = view.getRoom().getEvent(position);
+        ShownEvent shown =
+                event.isAccepted() && !event.isMerge() ? view.showEvent(position, view.createDependencies()) : null;
+        return shown == null || shown.redaction() != null ? null : fromEvent(view.getRoom(), event, shown.body());
+    }
 
-public static PushEvent fromInvite(EventBody body) { return new PushEvent(renderBody(body), null, StateGraph.EMPTY_FRONTIER); }
+    public static PushEvent fromInvite(EventBody body) {
+        return new PushEvent(renderBody(body), null, StateGraph.EMPTY_FRONTIER);
+    }
 
-    public String getSender() { return json.get("sender").stringValue(); }
+    public String getSender() {
+        return json.get("sender").stringValue();
+    }
 
     /** Returns an empty string if {@code userId} has no name in the room. */
-    public String getDisplayName(String userId) { return readState(EventTypes.MEMBER, userId, "displayname"); }
+    public String getDisplayName(String userId) {
+        return readState(EventTypes.MEMBER, userId, "displayname");
+    }
 
-    public String getRoomName() { return readState("m.room.name", "", "name"); }
+    public String getRoomName() {
+        return readState("m.room.name", "", "name");
+    }
 
-    int countMembers() { return room == null ? 0 : room.getServers().countJoinedUsers(); }
+    int countMembers() {
+        return room == null ? 0 : room.getServers().countJoinedUsers();
+    }
 
     /** Returns whether the sender has the level {@code notifications.room}. */
     boolean mayNotifyRoom() {
-        if (room == null) { return false; }
+        if (room == null) {
+            return false;
+        }
         StateGraph graph = room.getStateGraph();
-        PowerLevels levels = LevelDocument.storesDeltas(room) ? room.getState(frontierBefore).getPowerLevels()
-            : graph.getPowerLevels(graph.getStateEvent(frontierBefore, EventTypes.POWER_LEVELS, ""));
+        PowerLevels levels = LevelDocument.storesDeltas(room)
+                ? room.getState(frontierBefore).getPowerLevels()
+                : graph.getPowerLevels(graph.getStateEvent(frontierBefore, EventTypes.POWER_LEVELS, ""));
         return levels.getUserLevel(getSender()) >= levels.getTable().getRoomMentionLevel();
     }
 
     private String readState(String type, String stateKey, String property) {
         StateEvent event = room == null ? null : room.getCurrentState().get(type, stateKey);
-        return room == null || event == null ? "" : Contents.parseContent(room.getEvent(event.getPosition()).getBody()).path(property).stringValue("");
+        return room == null || event == null
+                ? ""
+                : Contents.parseContent(room.getEvent(event.getPosition()).getBody())
+                        .path(property)
+                        .stringValue("");
     }
 
     private static ObjectNode renderBody(EventBody body) {
         ObjectNode json = JsonFields.createObject().put("type", body.type()).put("sender", body.sender());
-        if (body.stateKey() != null) { json.put("state_key", body.stateKey()); }
+        if (body.stateKey() != null) {
+            json.put("state_key", body.stateKey());
+        }
         return json.set("content", Contents.parseContent(body));
     }
 }

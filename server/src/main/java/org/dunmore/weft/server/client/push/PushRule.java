@@ -1,34 +1,52 @@
 package org.dunmore.weft.server.client.push;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.StringNode;
+
 /** An enabled push rule. */
 record PushRule(List<PushCondition> conditions, PushActions actions) {
     /** Throws {@code MatrixException} for a malformed rule. */
     static PushRule parseRule(RuleKind kind, JsonFields rule) {
         String ruleId = rule.getString(PushRules.RULE_ID);
         List<PushCondition> conditions = switch (kind) {
-            case OVERRIDE, UNDERRIDE -> rule.getObjects("conditions").stream().map(PushCondition::parseCondition).toList();
+            case OVERRIDE, UNDERRIDE ->
+                rule.getObjects("conditions").stream()
+                        .map(PushCondition::parseCondition)
+                        .toList();
             case CONTENT -> List.of(PushCondition.parseMatch("content.body", rule.getString("pattern")));
             case ROOM -> List.of(PushCondition.parseMatch("room_id", ruleId));
-            case SENDER -> List.of(new PushCondition.HasValue(PushCondition.Property.parseKey("sender", false), StringNode.valueOf(ruleId)));
+            case SENDER ->
+                List.of(new PushCondition.HasValue(
+                        PushCondition.Property.parseKey("sender", false), StringNode.valueOf(ruleId)));
         };
-        return new PushRule(conditions, PushActions.parseActions(rule.requireProperty("actions").object().get("actions")));
+        return new PushRule(
+                conditions,
+                PushActions.parseActions(
+                        rule.requireProperty("actions").object().get("actions")));
     }
 
     /** Returns this rule without its conditions on the room, or null if {@code roomId} fails one. */
-    @Nullable PushRule selectForRoom(String roomId) {
+    @Nullable
+    PushRule selectForRoom(String roomId) {
         for (PushCondition condition : conditions) {
-            if (condition instanceof PushCondition.InRoom(Glob glob) && !glob.matchesText(roomId, false)) { return null; }
+            if (condition instanceof PushCondition.InRoom(Glob glob) && !glob.matchesText(roomId, false)) {
+                return null;
+            }
         }
-        return new PushRule(conditions.stream().filter(condition -> !(condition instanceof PushCondition.InRoom)).toList(), actions);
+        return new PushRule(
+                conditions.stream()
+                        .filter(condition -> !(condition instanceof PushCondition.InRoom))
+                        .toList(),
+                actions);
     }
 
     boolean matchesEvent(PushEvent event, @Nullable String userId) {
         for (PushCondition condition : conditions) {
-            if (!condition.matchesEvent(event, userId)) { return false; }
+            if (!condition.matchesEvent(event, userId)) {
+                return false;
+            }
         }
         return true;
     }

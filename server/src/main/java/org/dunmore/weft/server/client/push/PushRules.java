@@ -1,22 +1,24 @@
 package org.dunmore.weft.server.client.push;
 
-import java.io.IOException;
-import java.util.Map;
-import java.io.InputStream;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.io.UncheckedIOException;
-import tools.jackson.databind.node.ArrayNode;
-import java.util.stream.Stream;
-import org.dunmore.weft.core.event.RoomId;
-import tools.jackson.databind.JsonNode;
-import org.dunmore.weft.server.client.common.LruMap;
-import org.dunmore.weft.core.codec.Json;
-import java.util.ArrayList;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.server.client.common.JsonFields;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.LruMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * The push rules of one user (docs/push.md). Only the user's changes are stored: by kind, an array of the user's own rules
  * and of the changed properties of predefined ones.
@@ -28,9 +30,14 @@ public final class PushRules {
     private static final String PREDEFINED_JSON = readPredefinedJson();
     private static final PushRule MUTE_RULE = new PushRule(List.of(), PushActions.NONE);
     private static final List<PushRule> PREDEFINED_RULES = parseRules(JsonFields.createObject(), RuleKind.values());
-    private static final List<PushRule> MENTION_RULES = Stream.concat(parseRules(JsonFields.createObject(), RuleKind.OVERRIDE).stream(), Stream.of(MUTE_RULE)).toList();
-    private static final List<PushCondition.NamesUser> USER_CONDITIONS = PREDEFINED_RULES.stream().flatMap(rule -> rule.conditions().stream())
-        .filter(PushCondition.NamesUser.class::isInstance).map(PushCondition.NamesUser.class::cast).toList();
+    private static final List<PushRule> MENTION_RULES = Stream.concat(
+                    parseRules(JsonFields.createObject(), RuleKind.OVERRIDE).stream(), Stream.of(MUTE_RULE))
+            .toList();
+    private static final List<PushCondition.NamesUser> USER_CONDITIONS = PREDEFINED_RULES.stream()
+            .flatMap(rule -> rule.conditions().stream())
+            .filter(PushCondition.NamesUser.class::isInstance)
+            .map(PushCondition.NamesUser.class::cast)
+            .toList();
     private static final int MAX_CACHED_ROOMS = 64;
 
     public static final RoomRules PREDEFINED = new RoomRules(PREDEFINED_RULES, RoomRules.Mode.PREDEFINED);
@@ -41,7 +48,11 @@ public final class PushRules {
     private final Map<RoomId, RoomRules> rulesByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /** What an event adds to a user's counts. A highlight is a notification too. */
-    public enum Outcome { NONE, NOTIFICATION, HIGHLIGHT }
+    public enum Outcome {
+        NONE,
+        NOTIFICATION,
+        HIGHLIGHT
+    }
 
     /** Throws {@code MatrixException} if {@code changes} has a malformed rule. */
     public PushRules(ObjectNode changes, long streamPosition) {
@@ -50,36 +61,54 @@ public final class PushRules {
     }
 
     /** Returns the position of the last change in the stream of account data, or 0. */
-    public long getStreamPosition() { return streamPosition; }
+    public long getStreamPosition() {
+        return streamPosition;
+    }
 
     /** Returns the number of conditions other than those on the room. */
-public int countEventConditions() { return (int) rules.stream().flatMap(rule -> rule.conditions().stream()).filter(condition -> !(condition instanceof PushCondition.InRoom)).count(); }
+    public int countEventConditions() {
+        return (int) rules.stream()
+                .flatMap(rule -> rule.conditions().stream())
+                .filter(condition -> !(condition instanceof PushCondition.InRoom))
+                .count();
+    }
 
-public RoomRules selectForRoom(RoomId roomId) {
-        return streamPosition == 0 ? PREDEFINED : rulesByRoom.computeIfAbsent(roomId, _ -> computeRoomRules(roomId.toString()));
+    public RoomRules selectForRoom(RoomId roomId) {
+        return streamPosition == 0
+                ? PREDEFINED
+                : rulesByRoom.computeIfAbsent(roomId, _ -> computeRoomRules(roomId.toString()));
     }
 
     /** Returns the predefined rules with {@code changes} applied, as clients read them. */
     public static ObjectNode renderRuleSet(ObjectNode changes, String userId) {
-        ObjectNode ruleSet = (ObjectNode) Json.MAPPER.readTree(PREDEFINED_JSON.replace('"' + PushCondition.USER_PLACEHOLDER + '"', Json.MAPPER.writeValueAsString(userId)));
+        ObjectNode ruleSet = (ObjectNode) Json.MAPPER.readTree(PREDEFINED_JSON.replace(
+                '"' + PushCondition.USER_PLACEHOLDER + '"', Json.MAPPER.writeValueAsString(userId)));
         for (RuleKind kind : RuleKind.values()) {
             ArrayNode rules = ruleSet.withArrayProperty(kind.getJsonName());
             // Only the master rule precedes the user's own.
             int insertionIndex = kind == RuleKind.OVERRIDE ? 1 : 0;
             for (JsonFields change : new JsonFields(changes).getObjects(kind.getJsonName())) {
                 String ruleId = change.getString(RULE_ID);
-                if (!isPredefinedId(ruleId)) { rules.insert(insertionIndex++, change.object()); }
-                else if (rules.path(findRuleIndex(rules, ruleId)) instanceof ObjectNode rule) { rule.setAll(change.object()); }
+                if (!isPredefinedId(ruleId)) {
+                    rules.insert(insertionIndex++, change.object());
+                } else if (rules.path(findRuleIndex(rules, ruleId)) instanceof ObjectNode rule) {
+                    rule.setAll(change.object());
+                }
             }
         }
         return ruleSet;
     }
 
-    public static boolean isPredefinedId(String ruleId) { return ruleId.startsWith("."); }
+    public static boolean isPredefinedId(String ruleId) {
+        return ruleId.startsWith(".");
+    }
 
     /** Returns -1 if {@code rules} has no such rule. */
     public static int findRuleIndex(JsonNode rules, String ruleId) {
-        return IntStream.range(0, rules.size()).filter(index -> rules.get(index).get(RULE_ID).stringValue().equals(ruleId)).findFirst().orElse(-1);
+        return IntStream.range(0, rules.size())
+                .filter(index -> rules.get(index).get(RULE_ID).stringValue().equals(ruleId))
+                .findFirst()
+                .orElse(-1);
     }
 
     /** Returns the users whose predefined outcome for {@code event} may exceed that of everyone else, with repetitions. */
@@ -93,7 +122,10 @@ public RoomRules selectForRoom(RoomId roomId) {
         for (JsonNode rules : changes) {
             int index = findRuleIndex(rules, roomId);
             if (index >= 0 && findRuleIndex(rules, successorId) < 0) {
-                ((ArrayNode) rules).insert(index, Json.MAPPER.readTree(rules.get(index).toString().replace(roomId, successorId)));
+                ((ArrayNode) rules)
+                        .insert(
+                                index,
+                                Json.MAPPER.readTree(rules.get(index).toString().replace(roomId, successorId)));
                 isChanged = true;
             }
         }
@@ -106,12 +138,19 @@ public RoomRules selectForRoom(RoomId roomId) {
             PushRule roomRule = rule.selectForRoom(roomId);
             if (roomRule != null) {
                 selected.add(roomRule.equals(rule) ? rule : roomRule);
-                if (roomRule.conditions().isEmpty()) { break; }
+                if (roomRule.conditions().isEmpty()) {
+                    break;
+                }
             }
         }
-        if (selected.equals(PREDEFINED_RULES)) { return PREDEFINED; }
-        if (selected.stream().allMatch(rule -> rule.actions().outcome() == Outcome.NONE)) { return new RoomRules(List.of(), RoomRules.Mode.MUTED); }
-        return new RoomRules(selected, selected.equals(MENTION_RULES) ? RoomRules.Mode.MENTIONS_ONLY : RoomRules.Mode.CUSTOM);
+        if (selected.equals(PREDEFINED_RULES)) {
+            return PREDEFINED;
+        }
+        if (selected.stream().allMatch(rule -> rule.actions().outcome() == Outcome.NONE)) {
+            return new RoomRules(List.of(), RoomRules.Mode.MUTED);
+        }
+        return new RoomRules(
+                selected, selected.equals(MENTION_RULES) ? RoomRules.Mode.MENTIONS_ONLY : RoomRules.Mode.CUSTOM);
     }
 
     private static List<PushRule> parseRules(ObjectNode changes, RuleKind... kinds) {
@@ -120,7 +159,9 @@ public RoomRules selectForRoom(RoomId roomId) {
         for (RuleKind kind : kinds) {
             for (JsonFields fields : ruleSet.getObjects(kind.getJsonName())) {
                 PushRule rule = PushRule.parseRule(kind, fields);
-                if (fields.getBoolean("enabled", true)) { enabledRules.add(rule); }
+                if (fields.getBoolean("enabled", true)) {
+                    enabledRules.add(rule);
+                }
             }
         }
         return enabledRules;
@@ -129,6 +170,8 @@ public RoomRules selectForRoom(RoomId roomId) {
     private static String readPredefinedJson() {
         try (InputStream input = requireNonNull(PushRules.class.getResourceAsStream("predefined-rules.json"))) {
             return new String(input.readAllBytes(), UTF_8);
-        } catch (IOException e) { throw new UncheckedIOException(e); }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -2,24 +2,39 @@ package org.dunmore.weft.server.client.push;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /** The push rules of one user that can match in one room, in the order of their priority. */
 public final class RoomRules {
     /** Except with {@code CUSTOM}, an event's outcome follows from that under the predefined rules. */
-    public enum Mode { PREDEFINED, MENTIONS_ONLY, MUTED, CUSTOM }
+    public enum Mode {
+        PREDEFINED,
+        MENTIONS_ONLY,
+        MUTED,
+        CUSTOM
+    }
 
     private final List<PushRule> rules;
     private final Mode mode;
 
-    RoomRules(List<PushRule> rules, Mode mode) { this.rules = rules; this.mode = mode; }
+    RoomRules(List<PushRule> rules, Mode mode) {
+        this.rules = rules;
+        this.mode = mode;
+    }
 
-    public Mode getMode() { return mode; }
+    public Mode getMode() {
+        return mode;
+    }
 
-    public boolean hasSameRules(RoomRules other) { return rules.equals(other.rules); }
+    public boolean hasSameRules(RoomRules other) {
+        return rules.equals(other.rules);
+    }
 
     /** Applies the first matching rule. A null {@code userId} stands for any user outside {@link PushRules#streamNamedUsers}. */
     public PushActions evaluateRules(PushEvent event, @Nullable String userId) {
         for (PushRule rule : rules) {
-            if (rule.matchesEvent(event, userId)) { return rule.actions(); }
+            if (rule.matchesEvent(event, userId)) {
+                return rule.actions();
+            }
         }
         return PushActions.NONE;
     }

@@ -1,14 +1,15 @@
 package org.dunmore.weft.server.client.pusher;
 
 import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.Objects;
 import java.util.Set;
 import org.dunmore.weft.core.store.Table;
-import java.util.Objects;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
-import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.client.common.JsonTable;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Queues one notification for each invite to a room whose log this server does not follow. */
 final class InviteScanner {
     private static final String EVENT_IDS = "event_ids";
@@ -19,7 +20,9 @@ final class InviteScanner {
     private final JsonTable pushedInvites;
 
     InviteScanner(ServerContext context, Pushers pushers, PushSender sender) {
-        this.context = context; this.pushers = pushers; this.sender = sender;
+        this.context = context;
+        this.pushers = pushers;
+        this.sender = sender;
         pushedInvites = new JsonTable(context.store(), Table.PUSHED_INVITES);
     }
 
@@ -30,19 +33,27 @@ final class InviteScanner {
     }
 
     private void scheduleScan(String userId) {
-        if (pushers.getUserIds().contains(userId)) { context.eventLoop().execute(() -> scanInvites(userId)); }
+        if (pushers.getUserIds().contains(userId)) {
+            context.eventLoop().execute(() -> scanInvites(userId));
+        }
     }
 
     private void scanInvites(String userId) {
-        if (!context.commitGate().isStorageAvailable()) { return; }
+        if (!context.commitGate().isStorageAvailable()) {
+            return;
+        }
         ObjectNode stored = Objects.requireNonNullElseGet(pushedInvites.find(userId), JsonFields::createObject);
         Set<String> pushedIds = Set.copyOf(new JsonFields(stored).getStrings(EVENT_IDS));
         ObjectNode row = JsonFields.createObject();
         for (RoomGateway.RemoteInvite invite : context.gateway().getInvites(userId)) {
             String eventId = invite.eventId().toString();
             row.withArrayProperty(EVENT_IDS).add(eventId);
-            if (!pushedIds.contains(eventId)) { sender.queueEvents(userId, invite.roomId(), List.of(), eventId); }
+            if (!pushedIds.contains(eventId)) {
+                sender.queueEvents(userId, invite.roomId(), List.of(), eventId);
+            }
         }
-        if (!row.equals(stored)) { pushedInvites.put(row, userId); }
+        if (!row.equals(stored)) {
+            pushedInvites.put(row, userId);
+        }
     }
 }

@@ -1,25 +1,27 @@
 package org.dunmore.weft.server.client.pusher;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Map;
 import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.view.Relation;
-import org.dunmore.weft.server.client.render.ReadMarker;
-import org.jspecify.annotations.Nullable;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.view.ReadAccess;
-import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.Relation;
+import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
-import tools.jackson.databind.JsonNode;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.push.PushActions;
 import org.dunmore.weft.server.client.push.PushEvent;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.client.push.PushRules;
-import org.dunmore.weft.server.client.common.JsonFields;
-import static java.util.Objects.requireNonNull;
+import org.dunmore.weft.server.client.render.ReadMarker;
+import org.dunmore.weft.server.client.render.TimelineServices;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Renders the requests of the Push Gateway API. It reads the event anew, so that no queue holds a redacted text. */
 record Notifications(ServerContext context, TimelineServices timeline) {
     static final String ID_ONLY_FORMAT = "event_id_only";
@@ -28,51 +30,85 @@ record Notifications(ServerContext context, TimelineServices timeline) {
     private static final int MAX_BYTES_WITH_CONTENT = 3584;
 
     /** Returns null if the event is now read, redacted or muted, or the user has left. */
-    @Nullable ObjectNode renderRequest(Pusher pusher, RoomId roomId, EventId eventId) {
+    @Nullable
+    ObjectNode renderRequest(Pusher pusher, RoomId roomId, EventId eventId) {
         PushEvent event = findEvent(pusher.userId(), roomId, eventId);
-        if (event == null) { return null; }
-        PushActions actions = timeline.userData().getPushRules(pusher.userId()).selectForRoom(roomId).evaluateRules(event, pusher.userId());
-        if (actions.outcome() == PushRules.Outcome.NONE) { return null; }
+        if (event == null) {
+            return null;
+        }
+        PushActions actions = timeline.userData()
+                .getPushRules(pusher.userId())
+                .selectForRoom(roomId)
+                .evaluateRules(event, pusher.userId());
+        if (actions.outcome() == PushRules.Outcome.NONE) {
+            return null;
+        }
         // Only the client can tell whether an encrypted message is urgent.
-        boolean isUrgent = actions.outcome() == PushRules.Outcome.HIGHLIGHT || actions.tweaks().has("sound") || event.json().get("type").stringValue().equals("m.room.encrypted");
-        ObjectNode notification = JsonFields.createObject().put("event_id", eventId.toString()).put("room_id", roomId.toString()).put("prio", isUrgent ? "high" : "low");
-        ObjectNode device = pusher.settings().deepCopy().retain(Pusher.APP_ID, Pusher.PUSH_KEY, "data").set("tweaks", actions.tweaks());
+        boolean isUrgent = actions.outcome() == PushRules.Outcome.HIGHLIGHT
+                || actions.tweaks().has("sound")
+                || event.json().get("type").stringValue().equals("m.room.encrypted");
+        ObjectNode notification = JsonFields.createObject()
+                .put("event_id", eventId.toString())
+                .put("room_id", roomId.toString())
+                .put("prio", isUrgent ? "high" : "low");
+        ObjectNode device = pusher.settings()
+                .deepCopy()
+                .retain(Pusher.APP_ID, Pusher.PUSH_KEY, "data")
+                .set("tweaks", actions.tweaks());
         device.withObjectProperty("data").remove("url");
         notification.putArray("devices").add(device);
-        if (!device.get("data").hasNonNull("format")) { addDetails(notification, event, pusher.userId()); }
+        if (!device.get("data").hasNonNull("format")) {
+            addDetails(notification, event, pusher.userId());
+        }
         return JsonFields.createObject().set("notification", notification);
     }
 
     private static void addDetails(ObjectNode notification, PushEvent event, String userId) {
         notification.setAll(event.json());
-        if (notification.remove("state_key") instanceof JsonNode stateKey) { notification.put("user_is_target", stateKey.stringValue().equals(userId)); }
-        Map.of("sender_display_name", event.getDisplayName(event.getSender()), "room_name", event.getRoomName()).forEach((property, name) -> {
-            if (!name.isEmpty() && name.length() <= Identifiers.MAX_BYTES) { notification.put(property, name); }
-        });
-        if (JsonFields.serializeValue(notification).length > MAX_BYTES_WITH_CONTENT) { notification.remove("content"); }
+        if (notification.remove("state_key") instanceof JsonNode stateKey) {
+            notification.put("user_is_target", stateKey.stringValue().equals(userId));
+        }
+        Map.of("sender_display_name", event.getDisplayName(event.getSender()), "room_name", event.getRoomName())
+                .forEach((property, name) -> {
+                    if (!name.isEmpty() && name.length() <= Identifiers.MAX_BYTES) {
+                        notification.put(property, name);
+                    }
+                });
+        if (JsonFields.serializeValue(notification).length > MAX_BYTES_WITH_CONTENT) {
+            notification.remove("content");
+        }
     }
 
     private @Nullable PushEvent findEvent(String userId, RoomId roomId, EventId eventId) {
         Room room = context.rooms().findRoom(roomId);
         int position = room == null ? -1 : room.findPosition(eventId);
         if (room == null || position < 0) {
-            return context.gateway().getInvites(userId).stream().filter(invite -> invite.eventId().equals(eventId)).findAny()
-                .map(invite -> PushEvent.fromInvite(invite.strippedState().getLast())).orElse(null);
+            return context.gateway().getInvites(userId).stream()
+                    .filter(invite -> invite.eventId().equals(eventId))
+                    .findAny()
+                    .map(invite -> PushEvent.fromInvite(invite.strippedState().getLast()))
+                    .orElse(null);
         }
         RoomView view = timeline.views().getView(room);
         ReadAccess access = view.getAccess(userId);
         StateEvent member = access.getMemberEvent();
         boolean isDue = member != null && member.getPosition() == position
-            ? !timeline.userData().isInviteDeclined(userId, room)
-            : access.isJoined() && position > requireNonNull(access.findLatestJoin()).getPosition() && access.canSee(position) && !isRead(userId, room, position);
+                ? !timeline.userData().isInviteDeclined(userId, room)
+                : access.isJoined()
+                        && position > requireNonNull(access.findLatestJoin()).getPosition()
+                        && access.canSee(position)
+                        && !isRead(userId, room, position);
         return isDue ? PushEvent.readEvent(view, position) : null;
     }
 
     private boolean isRead(String userId, Room room, int position) {
         Relation relation = Relation.fromBody(room.getEvent(position).getBody());
-        int rootPosition = relation != null && relation.type().equals(Relation.THREAD) ? room.findPosition(relation.parentId()) : -1;
+        int rootPosition = relation != null && relation.type().equals(Relation.THREAD)
+                ? room.findPosition(relation.parentId())
+                : -1;
         int threadRoot = rootPosition < 0 ? ReadMarker.MAIN_TIMELINE : rootPosition;
         return timeline.userData().getReadMarkers(userId, room, 0).stream()
-            .anyMatch(marker -> marker.position() >= position && (marker.threadRoot() == ReadMarker.UNTHREADED || marker.threadRoot() == threadRoot));
+                .anyMatch(marker -> marker.position() >= position
+                        && (marker.threadRoot() == ReadMarker.UNTHREADED || marker.threadRoot() == threadRoot));
     }
 }

@@ -1,20 +1,28 @@
 package org.dunmore.weft.server.client.pusher;
 
-import org.dunmore.weft.server.client.render.TimelineServices;
-import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.server.client.account.SessionRouter;
-import org.dunmore.weft.server.ServerContext;
 import java.util.function.Predicate;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.render.TimelineServices;
+
 /** The part of the client API that alerts devices through push gateways (docs/push.md). */
 public final class PushApi {
     private PushApi() {}
 
     /** Adds the routes. No notification of a room leaves while {@code awaitsKeys} holds for it. */
-    public static void startPushing(ServerContext context, SessionRouter routes, Devices devices, TimelineServices timeline, Predicate<Room> awaitsKeys) {
+    public static void startPushing(
+            ServerContext context,
+            SessionRouter routes,
+            Devices devices,
+            TimelineServices timeline,
+            Predicate<Room> awaitsKeys) {
         Pushers pushers = new Pushers(context, devices);
         new PusherEndpoints(pushers).addRoutes(routes);
-        if (context.config().client().pushGateways().isEmpty()) { return; }
+        if (context.config().client().pushGateways().isEmpty()) {
+            return;
+        }
         RoomGaps gaps = new RoomGaps(context);
         PushSender sender = new PushSender(context, pushers, new Notifications(context, timeline), gaps, awaitsKeys);
         context.feed().addConsumer("push", new PushScanner(timeline, pushers, sender, gaps));

@@ -1,20 +1,20 @@
 package org.dunmore.weft.server.client.pusher;
 
-import org.dunmore.weft.federation.admission.TokenBucket;
-import tools.jackson.databind.node.ObjectNode;
-import org.dunmore.weft.core.codec.Json;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.dunmore.weft.server.ServerContext;
-import org.dunmore.weft.server.client.common.JsonFields;
-import java.util.ArrayDeque;
-import org.slf4j.LoggerFactory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Posts notifications to one gateway. Each has its own limit of requests, so that an unreachable one delays no other. */
 final class PushGateway {
@@ -25,9 +25,16 @@ final class PushGateway {
     private static final double WARNINGS_PER_SECOND = 1.0 / 60;
 
     /** It follows no redirect, which could lead to an address that the operator has not allowed. */
-    private static final HttpClient CLIENT = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NEVER).build();
+    private static final HttpClient CLIENT = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NEVER)
+            .build();
 
-    enum Result { FINISHED, RETRY, REJECTED_KEY }
+    enum Result {
+        FINISHED,
+        RETRY,
+        REJECTED_KEY
+    }
 
     private final ServerContext context;
     private final String url;
@@ -35,9 +42,13 @@ final class PushGateway {
 
     /** Has at most one task for each pusher. */
     private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+
     private int requestCount;
 
-    PushGateway(ServerContext context, String url) { this.context = context; this.url = url; }
+    PushGateway(ServerContext context, String url) {
+        this.context = context;
+        this.url = url;
+    }
 
     /** Runs {@code task}, which may call {@link #postRequest} once, when the gateway is below its limit. */
     void submitTask(Runnable task) {
@@ -48,23 +59,31 @@ final class PushGateway {
     /** Completes on the event loop. */
     CompletableFuture<PushGateway.Result> postRequest(ObjectNode body, String pushKey) {
         requestCount++;
-        return CompletableFuture.completedFuture(JsonFields.serializeValue(body)).thenCompose(this::sendBytes).handleAsync((response, failure) -> {
-            requestCount--;
-            context.eventLoop().execute(this::runTasks);
-            if (failure != null) {
-                logFailure(failure.toString());
-                return Result.RETRY;
-            }
-            return readResult(response, pushKey);
-        }, context.eventLoop());
+        return CompletableFuture.completedFuture(JsonFields.serializeValue(body))
+                .thenCompose(this::sendBytes)
+                .handleAsync(
+                        (response, failure) -> {
+                            requestCount--;
+                            context.eventLoop().execute(this::runTasks);
+                            if (failure != null) {
+                                logFailure(failure.toString());
+                                return Result.RETRY;
+                            }
+                            return readResult(response, pushKey);
+                        },
+                        context.eventLoop());
     }
 
     private CompletableFuture<HttpResponse<byte[]>> sendBytes(byte[] body) {
         CompletableFuture<HttpResponse<byte[]>> response = CLIENT.sendAsync(
-            HttpRequest.newBuilder(URI.create(url)).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body)).build(),
-            HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+                HttpRequest.newBuilder(URI.create(url))
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                        .build(),
+                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
         // The request's own timeout would end with the response's headers.
-        var timer = context.eventLoop().schedule(() -> response.cancel(true), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        var timer =
+                context.eventLoop().schedule(() -> response.cancel(true), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         return response.whenComplete((_, _) -> timer.cancel(false));
     }
 
@@ -75,14 +94,21 @@ final class PushGateway {
             return status >= 500 || status == 408 || status == 429 ? Result.RETRY : Result.FINISHED;
         }
         ObjectNode body = Json.parseObject(response.body());
-        return body != null && body.path("rejected").valueStream().anyMatch(key -> pushKey.equals(key.stringValue(null))) ? Result.REJECTED_KEY : Result.FINISHED;
+        return body != null
+                        && body.path("rejected").valueStream().anyMatch(key -> pushKey.equals(key.stringValue(null)))
+                ? Result.REJECTED_KEY
+                : Result.FINISHED;
     }
 
     private void runTasks() {
-        while (requestCount < MAX_CONCURRENT_REQUESTS && !waitingTasks.isEmpty()) { waitingTasks.remove().run(); }
+        while (requestCount < MAX_CONCURRENT_REQUESTS && !waitingTasks.isEmpty()) {
+            waitingTasks.remove().run();
+        }
     }
 
     private void logFailure(String cause) {
-        if (warningBudget.tryAcquire(context.time().getMonotonicMillis())) { LOG.warn("a request to the push gateway {} failed: {}", url, cause); }
+        if (warningBudget.tryAcquire(context.time().getMonotonicMillis())) {
+            LOG.warn("a request to the push gateway {} failed: {}", url, cause);
+        }
     }
 }

@@ -1,18 +1,19 @@
 package org.dunmore.weft.server.client.pusher;
 
-import java.util.Map;
-import org.dunmore.weft.core.graph.Room;
-import java.util.List;
-import org.dunmore.weft.server.feed.FeedConsumer;
-import org.dunmore.weft.server.client.common.WorkQueue;
-import org.dunmore.weft.core.view.RoomView;
-import org.dunmore.weft.server.client.render.TimelineServices;
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.server.client.common.LruMap;
-import org.dunmore.weft.server.client.push.PushEvent;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.dunmore.weft.core.auth.Membership;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.Map;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.common.WorkQueue;
+import org.dunmore.weft.server.client.push.PushEvent;
+import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.feed.FeedConsumer;
+
 /** Finds, for each user with a pusher, the highlights and the last other notifying event among a room's new events. */
 final class PushScanner implements FeedConsumer {
     private static final int MAX_EVENTS_PER_SLICE = 2048;
@@ -28,7 +29,10 @@ final class PushScanner implements FeedConsumer {
     private record Members(int frontier, List<String> userIds) {}
 
     PushScanner(TimelineServices timeline, Pushers pushers, PushSender sender, RoomGaps gaps) {
-        this.timeline = timeline; this.pushers = pushers; this.sender = sender; this.gaps = gaps;
+        this.timeline = timeline;
+        this.pushers = pushers;
+        this.sender = sender;
+        this.gaps = gaps;
         pushers.addChangeListener(_ -> membersByRoom.clear());
         timeline.rooms().addDeletionListener(room -> membersByRoom.remove(room.getId()));
     }
@@ -36,22 +40,36 @@ final class PushScanner implements FeedConsumer {
     @Override
     public int consumeEvents(Room room, int startPosition, int endPosition) {
         List<String> userIds = listMembers(room);
-        if (userIds.isEmpty()) { return endPosition; }
-        if (!gaps.admitScan(room, endPosition - startPosition)) { return startPosition; }
+        if (userIds.isEmpty()) {
+            return endPosition;
+        }
+        if (!gaps.admitScan(room, endPosition - startPosition)) {
+            return startPosition;
+        }
         RoomView view = timeline.views().getView(room);
         List<Recipient> recipients = userIds.stream()
-            .map(userId -> new Recipient(userId, view, timeline.userData().getPushRules(userId).selectForRoom(room.getId()))).toList();
-        List<Recipient> customRecipients = recipients.stream().filter(Recipient::hasCustomRules).toList();
-        int position = Math.clamp(recipients.stream().mapToInt(Recipient::getStartPosition).min().orElseThrow(), startPosition, endPosition);
+                .map(userId -> new Recipient(
+                        userId, view, timeline.userData().getPushRules(userId).selectForRoom(room.getId())))
+                .toList();
+        List<Recipient> customRecipients =
+                recipients.stream().filter(Recipient::hasCustomRules).toList();
+        int position = Math.clamp(
+                recipients.stream().mapToInt(Recipient::getStartPosition).min().orElseThrow(),
+                startPosition,
+                endPosition);
         int sliceEndPosition = Math.min(endPosition, position + MAX_EVENTS_PER_SLICE);
         long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
         IntList textPositions = new IntArrayList();
         while (position < sliceEndPosition) {
             // Without custom rules, plain text is no highlight, so only the last one needs to be parsed.
             boolean isText = room.getEvent(position).isFlatText();
-            if (isText) { textPositions.add(position); }
+            if (isText) {
+                textPositions.add(position);
+            }
             offerEvent(view, position++, isText ? customRecipients : recipients);
-            if (System.nanoTime() - deadlineNanos > 0) { break; }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                break;
+            }
         }
         for (Recipient recipient : recipients) {
             recipient.offerLastText(textPositions);
@@ -62,14 +80,21 @@ final class PushScanner implements FeedConsumer {
 
     private static void offerEvent(RoomView view, int position, List<Recipient> recipients) {
         PushEvent event = recipients.isEmpty() ? null : PushEvent.readEvent(view, position);
-        if (event != null) { recipients.forEach(recipient -> recipient.offerEvent(position, event)); }
+        if (event != null) {
+            recipients.forEach(recipient -> recipient.offerEvent(position, event));
+        }
     }
 
     private List<String> listMembers(Room room) {
         Members members = membersByRoom.get(room.getId());
         if (members == null || members.frontier != room.getCurrentFrontier()) {
-            members = new Members(room.getCurrentFrontier(), pushers.getUserIds().stream()
-                .filter(userId -> room.getStateGraph().namesUser(userId) && List.of(Membership.JOIN, Membership.INVITE).contains(room.getCurrentState().getMembership(userId))).toList());
+            members = new Members(
+                    room.getCurrentFrontier(),
+                    pushers.getUserIds().stream()
+                            .filter(userId -> room.getStateGraph().namesUser(userId)
+                                    && List.of(Membership.JOIN, Membership.INVITE)
+                                            .contains(room.getCurrentState().getMembership(userId)))
+                            .toList());
             membersByRoom.put(room.getId(), members);
         }
         return members.userIds;

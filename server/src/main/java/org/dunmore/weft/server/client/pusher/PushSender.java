@@ -1,19 +1,20 @@
 package org.dunmore.weft.server.client.pusher;
 
-import java.util.Map;
-import org.dunmore.weft.core.event.EventId;
-import org.dunmore.weft.core.graph.Room;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.HashMap;
-import org.dunmore.weft.federation.admission.Backoff;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.server.ServerContext;
 import java.util.function.Predicate;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.admission.Backoff;
+import org.dunmore.weft.server.ServerContext;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
+
 /** Sends the {@link PendingPushes}: one at a time for each pusher, whose rooms take turns, and each at least once. */
 final class PushSender {
     static final long POLL_MILLIS = 250;
@@ -29,19 +30,34 @@ final class PushSender {
     private final Map<String, PushGateway> gatewaysByUrl = new HashMap<>();
     private final Map<Pusher.Key, PusherQueue> queues = new HashMap<>();
 
-    PushSender(ServerContext context, Pushers pushers, Notifications notifications, RoomGaps gaps, Predicate<Room> awaitsKeys) {
-        this.context = context; this.pushers = pushers; this.notifications = notifications; this.gaps = gaps; this.awaitsKeys = awaitsKeys;
+    PushSender(
+            ServerContext context,
+            Pushers pushers,
+            Notifications notifications,
+            RoomGaps gaps,
+            Predicate<Room> awaitsKeys) {
+        this.context = context;
+        this.pushers = pushers;
+        this.notifications = notifications;
+        this.gaps = gaps;
+        this.awaitsKeys = awaitsKeys;
         pending = new PendingPushes(context.store());
     }
 
-    void resumeQueues() { pending.visitRooms((key, roomId) -> openQueue(key).roomIds.add(roomId)); }
+    void resumeQueues() {
+        pending.visitRooms((key, roomId) -> openQueue(key).roomIds.add(roomId));
+    }
 
     /** {@code lastId} replaces the room's pending event that is no highlight. */
     void queueEvents(String userId, RoomId roomId, List<String> highlightIds, @Nullable String lastId) {
         for (Pusher pusher : pushers.listPushers(userId)) {
             pending.addEvents(pusher.getKey(), roomId, highlightIds, lastId);
             SequencedSet<RoomId> roomIds = openQueue(pusher.getKey()).roomIds;
-            if (highlightIds.isEmpty()) { roomIds.add(roomId); } else { roomIds.addFirst(roomId); }
+            if (highlightIds.isEmpty()) {
+                roomIds.add(roomId);
+            } else {
+                roomIds.addFirst(roomId);
+            }
         }
     }
 
@@ -59,10 +75,16 @@ final class PushSender {
         private final Pusher.Key key;
         private final Backoff backoff = new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
 
-        PusherQueue(Pusher.Key key) { this.key = key; }
+        PusherQueue(Pusher.Key key) {
+            this.key = key;
+        }
 
         void scheduleTurn(long delayMillis) {
-            Runnable turn = () -> { var _ = context.commitGate().awaitDurable().thenRun(() -> context.eventLoop().execute(this::awaitGateway)); };
+            Runnable turn = () -> {
+                var _ = context.commitGate()
+                        .awaitDurable()
+                        .thenRun(() -> context.eventLoop().execute(this::awaitGateway));
+            };
             var _ = context.eventLoop().schedule(turn, delayMillis, TimeUnit.MILLISECONDS);
         }
 
@@ -74,7 +96,8 @@ final class PushSender {
                 pending.deleteEvents(key);
                 queues.remove(key);
             } else {
-                PushGateway gateway = gatewaysByUrl.computeIfAbsent(pusher.getUrl(), url -> new PushGateway(context, url));
+                PushGateway gateway =
+                        gatewaysByUrl.computeIfAbsent(pusher.getUrl(), url -> new PushGateway(context, url));
                 gateway.submitTask(() -> sendNextEvent(gateway, pusher));
             }
         }
@@ -97,7 +120,11 @@ final class PushSender {
                     }
                 }
             }
-            if (roomIds.isEmpty()) { queues.remove(key); } else { scheduleTurn(POLL_MILLIS); }
+            if (roomIds.isEmpty()) {
+                queues.remove(key);
+            } else {
+                scheduleTurn(POLL_MILLIS);
+            }
         }
 
         private void sendEvent(PushGateway gateway, Pusher pusher, RoomId roomId, String eventId) {
@@ -105,7 +132,8 @@ final class PushSender {
             if (request == null) {
                 finishEvent(roomId, eventId, PushGateway.Result.FINISHED);
             } else {
-                var _ = gateway.postRequest(request, key.pushKey()).thenAccept(result -> finishEvent(roomId, eventId, result));
+                var _ = gateway.postRequest(request, key.pushKey())
+                        .thenAccept(result -> finishEvent(roomId, eventId, result));
             }
         }
 
@@ -116,7 +144,9 @@ final class PushSender {
                 scheduleTurn(backoff.getEndMillis() - now);
                 return;
             }
-            if (result == PushGateway.Result.REJECTED_KEY) { pushers.deletePusher(key); }
+            if (result == PushGateway.Result.REJECTED_KEY) {
+                pushers.deletePusher(key);
+            }
             pending.removeEvent(key, roomId, eventId);
             backoff.reset();
             scheduleTurn(0);

@@ -1,17 +1,18 @@
 package org.dunmore.weft.server.client.pusher;
 
-import java.util.Map;
-import java.util.List;
 import java.util.HashMap;
-import java.util.function.Consumer;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.dunmore.weft.core.store.Table;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
-import java.util.stream.Collectors;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.jspecify.annotations.Nullable;
+
 /** The pushers of this server's users. They are in the server log, and each ends with the login that set it. */
 final class Pushers {
     static final String NOTIFY_PATH = "/_matrix/push/v1/notify";
@@ -25,34 +26,51 @@ final class Pushers {
 
     Pushers(ServerContext context, Devices devices) {
         this.devices = devices;
-        gatewayUrls = context.config().client().pushGateways().stream().map(url -> url + NOTIFY_PATH).toList();
+        gatewayUrls = context.config().client().pushGateways().stream()
+                .map(url -> url + NOTIFY_PATH)
+                .toList();
         rows = new JsonTable(context.store(), Table.PUSHERS);
         pushersByUser.putAll(rows.list().stream().map(Pusher::parseRow).collect(Collectors.groupingBy(Pusher::userId)));
         rows.setResolver(context.gateway().getReplicatedStore(), (preferred, _, _) -> preferred);
         rows.addReturnListener(context.gateway().getReplicatedStore(), key -> reloadUser(key[0]));
         devices.addDeletionListener((userId, deviceId) -> pushersByUser.getOrDefault(userId, List.of()).stream()
-            .filter(pusher -> pusher.deviceId().equals(deviceId)).forEach(pusher -> deletePusher(pusher.getKey())));
+                .filter(pusher -> pusher.deviceId().equals(deviceId))
+                .forEach(pusher -> deletePusher(pusher.getKey())));
     }
 
-    void addChangeListener(Consumer<String> listener) { changeListener = changeListener.andThen(listener); }
+    void addChangeListener(Consumer<String> listener) {
+        changeListener = changeListener.andThen(listener);
+    }
 
-    boolean isAllowedUrl(String url) { return gatewayUrls.contains(url); }
+    boolean isAllowedUrl(String url) {
+        return gatewayUrls.contains(url);
+    }
 
-    Set<String> getUserIds() { return pushersByUser.keySet(); }
+    Set<String> getUserIds() {
+        return pushersByUser.keySet();
+    }
 
     /** Omits a row that has outlasted its device in a merge of the server log. */
     List<Pusher> listPushers(String userId) {
         return pushersByUser.getOrDefault(userId, List.of()).stream()
-            .filter(pusher -> Objects.equals(devices.findDeviceNumber(userId, pusher.deviceId()), pusher.deviceNumber())).toList();
+                .filter(pusher ->
+                        Objects.equals(devices.findDeviceNumber(userId, pusher.deviceId()), pusher.deviceNumber()))
+                .toList();
     }
 
     /** Returns null if the pusher is deleted, or the operator no longer allows its gateway. */
-    @Nullable Pusher findActivePusher(Pusher.Key key) {
-        return listPushers(key.userId()).stream().filter(pusher -> pusher.getKey().equals(key) && isAllowedUrl(pusher.getUrl())).findAny().orElse(null);
+    @Nullable
+    Pusher findActivePusher(Pusher.Key key) {
+        return listPushers(key.userId()).stream()
+                .filter(pusher -> pusher.getKey().equals(key) && isAllowedUrl(pusher.getUrl()))
+                .findAny()
+                .orElse(null);
     }
 
     void putPusher(Pusher pusher) {
-        if (!rows.contains(pusher.getKey().toParts())) { rows.requireCountBelow(MAX_PUSHERS_PER_USER, "pushers for a user", pusher.userId()); }
+        if (!rows.contains(pusher.getKey().toParts())) {
+            rows.requireCountBelow(MAX_PUSHERS_PER_USER, "pushers for a user", pusher.userId());
+        }
         rows.put(pusher.toRow(), pusher.getKey().toParts());
         reloadUser(pusher.userId());
     }
@@ -66,8 +84,14 @@ final class Pushers {
 
     /** Deletes the pushers of other users that have the application and push key of {@code key}. */
     void deleteOtherUsersPushers(Pusher.Key key) {
-        pushersByUser.values().stream().flatMap(List::stream).map(Pusher::getKey)
-            .filter(other -> other.appId().equals(key.appId()) && other.pushKey().equals(key.pushKey()) && !other.equals(key)).toList().forEach(this::deletePusher);
+        pushersByUser.values().stream()
+                .flatMap(List::stream)
+                .map(Pusher::getKey)
+                .filter(other -> other.appId().equals(key.appId())
+                        && other.pushKey().equals(key.pushKey())
+                        && !other.equals(key))
+                .toList()
+                .forEach(this::deletePusher);
     }
 
     private void reloadUser(String userId) {

@@ -1,11 +1,12 @@
 package org.dunmore.weft.server.client.pusher;
 
-import java.util.Map;
 import java.util.HashMap;
-import org.dunmore.weft.core.graph.Room;
+import java.util.Map;
 import org.dunmore.weft.core.event.RoomId;
-import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.server.ServerContext;
+
 /** Tracks the rooms whose gap is still arriving or being scanned. Their ordinary notifications wait, and so become one. */
 final class RoomGaps {
     /** More unscanned events than this are a gap. */
@@ -33,10 +34,17 @@ final class RoomGaps {
 
     /** Records that {@code room} has {@code eventCount} unscanned events, and returns whether a slice of them may be scanned now. */
     boolean admitScan(Room room, int eventCount) {
-        if (eventCount <= MAX_LIVE_EVENT_COUNT) { return true; }
+        if (eventCount <= MAX_LIVE_EVENT_COUNT) {
+            return true;
+        }
         long now = context.time().getMonotonicMillis();
-        gaps.merge(room.getId(), new Gap(now, now + QUIET_MILLIS), (previous, next) -> previous.endMillis < now ? next : new Gap(previous.startMillis, next.endMillis));
-        if (isCatchingUp() && now < nextScanMillis) { return false; }
+        gaps.merge(
+                room.getId(),
+                new Gap(now, now + QUIET_MILLIS),
+                (previous, next) -> previous.endMillis < now ? next : new Gap(previous.startMillis, next.endMillis));
+        if (isCatchingUp() && now < nextScanMillis) {
+            return false;
+        }
         nextScanMillis = now + SCAN_INTERVAL_MILLIS;
         return true;
     }
@@ -44,9 +52,15 @@ final class RoomGaps {
     /** Returns whether the room's ordinary notifications must wait. The caller repeats this while they do. */
     boolean pollGap(RoomId roomId) {
         long now = context.time().getMonotonicMillis();
-        Gap gap = gaps.computeIfPresent(roomId, (_, previous) -> previous.endMillis < now ? null : new Gap(previous.startMillis, isCatchingUp() ? now + QUIET_MILLIS : previous.endMillis));
+        Gap gap = gaps.computeIfPresent(
+                roomId,
+                (_, previous) -> previous.endMillis < now
+                        ? null
+                        : new Gap(previous.startMillis, isCatchingUp() ? now + QUIET_MILLIS : previous.endMillis));
         return gap != null && (now - gap.startMillis) % (MAX_GAP_MILLIS + PushSender.POLL_MILLIS * 2) < MAX_GAP_MILLIS;
     }
 
-    private boolean isCatchingUp() { return context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE; }
+    private boolean isCatchingUp() {
+        return context.gateway().getCatchUpState() != RoomGateway.CatchUpState.NONE;
+    }
 }

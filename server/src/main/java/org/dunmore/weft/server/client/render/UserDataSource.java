@@ -1,9 +1,9 @@
 package org.dunmore.weft.server.client.render;
 
-import org.dunmore.weft.server.client.push.PushRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -43,7 +43,7 @@ public interface UserDataSource {
 
     PushRules getPushRules(String userId);
 
-boolean isForgotten(String userId, Room room);
+    boolean isForgotten(String userId, Room room);
 
     /** Returns whether the user has declined the invite that the local state of {@code room} still has. */
     boolean isInviteDeclined(String userId, Room room);

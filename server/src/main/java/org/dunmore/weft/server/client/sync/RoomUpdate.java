@@ -235,7 +235,8 @@ final class RoomUpdate {
             return;
         }
         String userId = reader.viewer().userId();
-        unreadChanged |= !userData.getReadMarkers(userId, room, streamPosition).isEmpty() || userData.getPushRules(userId).getStreamPosition() > streamPosition;
+        unreadChanged |= !userData.getReadMarkers(userId, room, streamPosition).isEmpty()
+                || userData.getPushRules(userId).getStreamPosition() > streamPosition;
         if (options.roomAccountData().acceptsRoom(room.getId())) {
             accountData = options.roomAccountData().selectByType(userData.getAccountData(userId, room, streamPosition));
         }
@@ -350,7 +351,11 @@ final class RoomUpdate {
             unreadChanged = unreadChanged
                     || syncRoom.messages()
                             .mayChangeCounts(
-                                    room.getEvent(position), reader.viewer().userId(), reader.services().userData().getPushRules(reader.viewer().userId()));
+                                    room.getEvent(position),
+                                    reader.viewer().userId(),
+                                    reader.services()
+                                            .userData()
+                                            .getPushRules(reader.viewer().userId()));
         }
         omittedByteCount += reader.countReadBytes(position, event);
     }

@@ -260,9 +260,13 @@ final class SyncRegistry {
         SyncUser user = usersById.get(userId);
         if (user != null && roomId == null) {
             user.streamPosition = userData.getStreamPosition();
-if (userData.getPushRules(userId).getStreamPosition() == user.streamPosition) {
-user.roomNumbers.intStream().filter(this::hasRoom).forEach(roomNumber -> handleRoomChange(getRoom(roomNumber).view().getRoom()));
-}
+            if (userData.getPushRules(userId).getStreamPosition() == user.streamPosition) {
+                user.roomNumbers
+                        .intStream()
+                        .filter(this::hasRoom)
+                        .forEach(roomNumber ->
+                                handleRoomChange(getRoom(roomNumber).view().getRoom()));
+            }
             user.wakeWaiters();
         }
     }

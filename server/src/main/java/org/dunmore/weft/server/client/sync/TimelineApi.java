@@ -154,9 +154,11 @@ public final class TimelineApi {
         return new LevelEdits(store, services.mergedLevels(), services.deliveredLevels());
     }
 
-    public TimelineServices getServices() { return services; }
+    public TimelineServices getServices() {
+        return services;
+    }
 
-public RoomView getView(Room room) {
+    public RoomView getView(Room room) {
         return services.views().getView(room);
     }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.stream.IntStream;
-import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -27,7 +26,6 @@ import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
-import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.render.ReadMarker;
@@ -217,7 +215,8 @@ public final class MessageIndex {
             block.redactionTargets.put(block.length, targetPosition);
         }
         PushEvent pushEvent = PushEvent.fromEvent(room, event, body);
-        PushRules.Outcome outcome = PushRules.PREDEFINED.evaluateRules(pushEvent, null).outcome();
+        PushRules.Outcome outcome =
+                PushRules.PREDEFINED.evaluateRules(pushEvent, null).outcome();
         IntList mentions = listMentions(pushEvent, outcome);
         int rootPosition = !event.isState() && isMessageType(body.type()) ? findThreadRoot(event, body) : NO_MESSAGE;
         boolean isMessage = rootPosition != NO_MESSAGE;
@@ -259,7 +258,8 @@ public final class MessageIndex {
                 .distinct()
                 .limit(MAX_MENTIONS_PER_MESSAGE)
                 .forEach(userId -> {
-                    PushRules.Outcome outcome = PushRules.PREDEFINED.evaluateRules(event, userId).outcome();
+                    PushRules.Outcome outcome =
+                            PushRules.PREDEFINED.evaluateRules(event, userId).outcome();
                     if (outcome != commonOutcome) {
                         int userIndex = requireNonNull(room.getStateGraph().findUser(userId))
                                 .index();
@@ -274,7 +274,9 @@ public final class MessageIndex {
     public boolean mayChangeCounts(StoredEvent event, String userId, PushRules rules) {
         return isMessageType(event.getType())
                 || event.getType().equals(EventTypes.REDACTION)
-                || rules.selectForRoom(room.getId()).evaluateRules(PushEvent.fromEvent(room, event, event.getBody()), userId).outcome()
+                || rules.selectForRoom(room.getId())
+                                .evaluateRules(PushEvent.fromEvent(room, event, event.getBody()), userId)
+                                .outcome()
                         != PushRules.Outcome.NONE;
     }
 
@@ -290,8 +292,6 @@ public final class MessageIndex {
                         : Relation.fromBody(room.getEvent(parentPosition).getBody()));
         return rootPosition == NO_MESSAGE ? ReadMarker.MAIN_TIMELINE : rootPosition;
     }
-
-    
 
     private int findTargetPosition(EventBody body) {
         EventId targetId = Contents.findRedactedId(body);

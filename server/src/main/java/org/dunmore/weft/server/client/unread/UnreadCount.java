@@ -1,6 +1,5 @@
 package org.dunmore.weft.server.client.unread;
 
-import org.dunmore.weft.server.client.push.RoomRules;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.server.client.push.RoomRules;
 import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.RoomReader;
@@ -27,7 +27,7 @@ public final class UnreadCount {
 
     private final List<ReadMarker> markers;
     private final RoomRules rules;
-private final int joinPosition;
+    private final int joinPosition;
     private final long sealHash;
     private final int invalidationCount;
     private final int restoredCount;
@@ -65,8 +65,11 @@ private final int joinPosition;
     public UnreadCount(RoomReader reader, MessageIndex messages, int endPosition, @Nullable UnreadCount previous) {
         this.endPosition = endPosition;
         markers = reader.services().userData().getReadMarkers(reader.viewer().userId(), reader.getRoom(), 0);
-        rules = reader.services().userData().getPushRules(reader.viewer().userId()).selectForRoom(reader.getRoom().getId());
-joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
+        rules = reader.services()
+                .userData()
+                .getPushRules(reader.viewer().userId())
+                .selectForRoom(reader.getRoom().getId());
+        joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();
         restoredCount = messages.getRedactedMessages().getRestoredCount();
@@ -79,7 +82,7 @@ joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
         if (previous != null
                 && previous.joinPosition == joinPosition
                 && previous.rules.hasSameRules(rules)
-&& previous.sealHash == sealHash
+                && previous.sealHash == sealHash
                 && previous.restoredCount == restoredCount) {
             readEndPosition = Math.max(readEndPosition, previous.readEndPosition);
             lastHiddenPosition = previous.lastHiddenPosition;
@@ -157,9 +160,9 @@ joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
         int flaggedIndex = userIndex | MessageBlock.KEEPS_UNREAD_FLAG;
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
         UserBlock userBlock = UserBlock.applyRules(reader, rules, block, userIndex, position, blockEnd);
-BitSet highlights = userBlock.highlights();
-BitSet counted = userBlock.counted();
-BitSet notices = userBlock.notices();
+        BitSet highlights = userBlock.highlights();
+        BitSet counted = userBlock.counted();
+        BitSet notices = userBlock.notices();
         boolean isVisible =
                 reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY

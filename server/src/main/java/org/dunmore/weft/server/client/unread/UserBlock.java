@@ -1,14 +1,16 @@
 package org.dunmore.weft.server.client.unread;
 
-import org.dunmore.weft.server.client.render.RoomReader;
 import java.util.BitSet;
-import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.push.PushEvent;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.push.RoomRules;
+import org.dunmore.weft.server.client.render.RoomReader;
+
 /** The offsets in a {@link MessageBlock} that count for one user. {@code counted} includes the other two. */
 record UserBlock(BitSet counted, BitSet notices, BitSet highlights) {
     /** The result is exact only from {@code startPosition} to {@code endPosition}, which are within {@code block}. */
-    static UserBlock applyRules(RoomReader reader, RoomRules rules, MessageBlock block, int userIndex, int startPosition, int endPosition) {
+    static UserBlock applyRules(
+            RoomReader reader, RoomRules rules, MessageBlock block, int userIndex, int startPosition, int endPosition) {
         BitSet counted = block.findMentions(userIndex, 0);
         BitSet notices = (BitSet) block.notices.clone();
         notices.andNot(counted);
@@ -18,7 +20,12 @@ record UserBlock(BitSet counted, BitSet notices, BitSet highlights) {
             String userId = reader.viewer().userId();
             for (int position = startPosition; position < endPosition; position++) {
                 PushEvent event = PushEvent.readEvent(reader.view(), position);
-                result.setOutcome(block, position % MessageBlock.CAPACITY, event == null || event.getSender().equals(userId) ? PushRules.Outcome.NONE : rules.evaluateRules(event, userId).outcome());
+                result.setOutcome(
+                        block,
+                        position % MessageBlock.CAPACITY,
+                        event == null || event.getSender().equals(userId)
+                                ? PushRules.Outcome.NONE
+                                : rules.evaluateRules(event, userId).outcome());
             }
         }
         return result;

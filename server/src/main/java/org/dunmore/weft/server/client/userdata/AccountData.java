@@ -1,10 +1,9 @@
 package org.dunmore.weft.server.client.userdata;
 
-import java.util.Objects;
-import org.dunmore.weft.server.client.push.PushRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -17,6 +16,7 @@ import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.room.RoomAccess;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -36,8 +36,8 @@ public final class AccountData {
     static final String GLOBAL_SCOPE = "";
     private static final int MAX_ENTRIES_PER_USER = 4096;
     private static final int MAX_CONTENT_BYTES = 32 << 10;
-private static final int MAX_PUSH_RULE_BYTES = 96 << 10;
-private static final int MAX_CACHED_RULE_SETS = 4096;
+    private static final int MAX_PUSH_RULE_BYTES = 96 << 10;
+    private static final int MAX_CACHED_RULE_SETS = 4096;
     /** An initial sync holds all of a user's entries in the heap. */
     private static final int MAX_BYTES_PER_USER = 1 << 20;
 
@@ -56,7 +56,7 @@ private static final int MAX_CACHED_RULE_SETS = 4096;
 
     private final Map<String, PushRules> pushRulesByUser = new LruMap<>(MAX_CACHED_RULE_SETS);
 
-/** The greatest stream position and the total size of a user's entries. */
+    /** The greatest stream position and the total size of a user's entries. */
     private record Usage(long latestPosition, int byteCount) {}
 
     /** {@code stream} stamps each change, and {@code changeListener} then receives the user ID and the room, if any. */
@@ -108,17 +108,24 @@ private static final int MAX_CACHED_RULE_SETS = 4096;
     }
 
     public PushRules getPushRules(String userId) {
-return pushRulesByUser.computeIfAbsent(userId, _ -> {
-ObjectNode changes = readPushRuleChanges(userId);
-return changes.isEmpty() ? PushRules.UNCHANGED : new PushRules(changes, getPosition(Objects.requireNonNullElseGet(positions.find(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE), JsonFields::createObject)));
-});
-}
+        return pushRulesByUser.computeIfAbsent(userId, _ -> {
+            ObjectNode changes = readPushRuleChanges(userId);
+            return changes.isEmpty()
+                    ? PushRules.UNCHANGED
+                    : new PushRules(
+                            changes,
+                            getPosition(Objects.requireNonNullElseGet(
+                                    positions.find(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE),
+                                    JsonFields::createObject)));
+        });
+    }
 
-ObjectNode readPushRuleChanges(String userId) {
-return Objects.requireNonNullElseGet(findContent(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE), JsonFields::createObject);
-}
+    ObjectNode readPushRuleChanges(String userId) {
+        return Objects.requireNonNullElseGet(
+                findContent(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE), JsonFields::createObject);
+    }
 
-/** Marks {@code roomId} as the user's room for server notices, as far as the quota permits. */
+    /** Marks {@code roomId} as the user's room for server notices, as far as the quota permits. */
     public void tagNoticeRoom(String userId, RoomId roomId) {
         ObjectNode content = JsonFields.createObject();
         content.putObject("tags").putObject("m.server_notice");
@@ -142,8 +149,10 @@ return Objects.requireNonNullElseGet(findContent(userId, GLOBAL_SCOPE, PushRules
             storeWithinQuota(userId, successorId.toString(), TAG_TYPE, tags.withObjectProperty("content"));
         }
         ObjectNode ruleChanges = readPushRuleChanges(userId);
-if (PushRules.copyRoomRules(ruleChanges, roomId.toString(), successorId.toString())) { storeWithinQuota(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE, ruleChanges); }
-if (direct != null) {
+        if (PushRules.copyRoomRules(ruleChanges, roomId.toString(), successorId.toString())) {
+            storeWithinQuota(userId, GLOBAL_SCOPE, PushRules.EVENT_TYPE, ruleChanges);
+        }
+        if (direct != null) {
             ObjectNode content = direct.withObjectProperty("content").deepCopy();
             for (JsonNode value : content) {
                 List<String> roomIds =
@@ -167,7 +176,10 @@ if (direct != null) {
     }
 
     void storeEntry(String userId, String scope, String type, ObjectNode content) {
-        JsonFields.requireSize("the account data", JsonFields.serializeValue(content), type.equals(PushRules.EVENT_TYPE) ? MAX_PUSH_RULE_BYTES : MAX_CONTENT_BYTES);
+        JsonFields.requireSize(
+                "the account data",
+                JsonFields.serializeValue(content),
+                type.equals(PushRules.EVENT_TYPE) ? MAX_PUSH_RULE_BYTES : MAX_CONTENT_BYTES);
         ObjectNode replaced = entries.find(userId, scope, type);
         if (replaced == null) {
             entries.requireCountBelow(MAX_ENTRIES_PER_USER, "account data events for a user", userId);
@@ -191,8 +203,10 @@ if (direct != null) {
 
     private void publishChange(String userId, String scope, String type, long position) {
         positions.put(JsonFields.createObject().put("position", position), userId, scope, type);
-        if (type.equals(PushRules.EVENT_TYPE)) { pushRulesByUser.remove(userId); }
-changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));
+        if (type.equals(PushRules.EVENT_TYPE)) {
+            pushRulesByUser.remove(userId);
+        }
+        changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(scope));
     }
 
     private Response getEntry(Request request, Session session) {
@@ -261,11 +275,16 @@ changeListener.accept(userId, scope.equals(GLOBAL_SCOPE) ? null : RoomId.parse(s
     }
 
     /** Replaces the stored changes of push rules with the whole rule set. */
-private static ObjectNode expandEntry(String userId, ObjectNode entry) {
-return entry.get("type").stringValue().equals(PushRules.EVENT_TYPE) ? entry.set("content", JsonFields.createObject().set("global", PushRules.renderRuleSet(entry.withObjectProperty("content"), userId))) : entry;
-}
+    private static ObjectNode expandEntry(String userId, ObjectNode entry) {
+        return entry.get("type").stringValue().equals(PushRules.EVENT_TYPE)
+                ? entry.set(
+                        "content",
+                        JsonFields.createObject()
+                                .set("global", PushRules.renderRuleSet(entry.withObjectProperty("content"), userId)))
+                : entry;
+    }
 
-private static byte[] renderEvent(ObjectNode entry) {
+    private static byte[] renderEvent(ObjectNode entry) {
         return JsonFields.serializeValue(JsonFields.createObject().setAll(entry).retain("type", "content"));
     }
 

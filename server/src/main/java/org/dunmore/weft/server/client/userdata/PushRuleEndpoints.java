@@ -1,20 +1,21 @@
 package org.dunmore.weft.server.client.userdata;
 
-import java.util.Map;
-import org.dunmore.weft.server.http.Response;
-import org.dunmore.weft.server.client.account.SessionRouter;
-import org.dunmore.weft.server.http.MatrixException;
 import java.util.List;
-import org.dunmore.weft.core.event.Identifiers;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.JsonNode;
-import org.dunmore.weft.server.http.Request;
-import org.dunmore.weft.server.client.push.RuleKind;
-import tools.jackson.databind.node.ObjectNode;
+import java.util.Map;
 import java.util.function.Consumer;
-import org.dunmore.weft.server.client.push.PushRules;
-import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.server.client.account.Session;
+import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.push.PushRules;
+import org.dunmore.weft.server.client.push.RuleKind;
+import org.dunmore.weft.server.http.MatrixException;
+import org.dunmore.weft.server.http.Request;
+import org.dunmore.weft.server.http.Response;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
 /** Reads and edits a user's {@link PushRules}, which are stored as account data. */
 public final class PushRuleEndpoints {
     private static final String RULE_PATH = "/pushrules/global/{kind}/{ruleId}";
@@ -26,17 +27,32 @@ public final class PushRuleEndpoints {
 
     private final AccountData accountData;
 
-    public PushRuleEndpoints(AccountData accountData) { this.accountData = accountData; }
+    public PushRuleEndpoints(AccountData accountData) {
+        this.accountData = accountData;
+    }
 
     public void addRoutes(SessionRouter routes) {
-        routes.addRoute("GET", "/pushrules/", (_, session) -> Response.fromJson(Map.of("global", renderRuleSet(session))));
+        routes.addRoute(
+                "GET", "/pushrules/", (_, session) -> Response.fromJson(Map.of("global", renderRuleSet(session))));
         routes.addRoute("GET", "/pushrules/global/", (_, session) -> Response.fromJson(renderRuleSet(session)));
         routes.addRoute("GET", RULE_PATH, (request, session) -> Response.fromJson(getRule(request, session)));
-        routes.addWriteRoute("PUT", RULE_PATH, (request, session) -> editRules(request, session, rules -> putRule(request, rules)));
-        routes.addWriteRoute("DELETE", RULE_PATH, (request, session) -> editRules(request, session, rules -> rules.remove(getRuleIndex(rules, requireOwnId(request.getPathParameter("ruleId"))))));
+        routes.addWriteRoute(
+                "PUT", RULE_PATH, (request, session) -> editRules(request, session, rules -> putRule(request, rules)));
+        routes.addWriteRoute(
+                "DELETE",
+                RULE_PATH,
+                (request, session) -> editRules(
+                        request,
+                        session,
+                        rules -> rules.remove(getRuleIndex(rules, requireOwnId(request.getPathParameter("ruleId"))))));
         for (String property : List.of(ENABLED, ACTIONS)) {
-            routes.addRoute("GET", RULE_PATH + "/" + property, (request, session) -> Response.fromJson(Map.of(property, getRule(request, session).get(property))));
-            routes.addWriteRoute("PUT", RULE_PATH + "/" + property, (request, session) -> putProperty(request, session, property));
+            routes.addRoute(
+                    "GET",
+                    RULE_PATH + "/" + property,
+                    (request, session) -> Response.fromJson(
+                            Map.of(property, getRule(request, session).get(property))));
+            routes.addWriteRoute(
+                    "PUT", RULE_PATH + "/" + property, (request, session) -> putProperty(request, session, property));
         }
     }
 
@@ -52,9 +68,13 @@ public final class PushRuleEndpoints {
     private Response putProperty(Request request, Session session, String property) {
         String ruleId = getRule(request, session).get(PushRules.RULE_ID).stringValue();
         JsonNode value = JsonFields.parseBody(request).object().removeNulls().get(property);
-        if (value == null) { throw MatrixException.createMissingParameterError(property); }
+        if (value == null) {
+            throw MatrixException.createMissingParameterError(property);
+        }
         return editRules(request, session, rules -> {
-            ObjectNode rule = rules.path(PushRules.findRuleIndex(rules, ruleId)) instanceof ObjectNode stored ? stored : rules.addObject().put(PushRules.RULE_ID, ruleId);
+            ObjectNode rule = rules.path(PushRules.findRuleIndex(rules, ruleId)) instanceof ObjectNode stored
+                    ? stored
+                    : rules.addObject().put(PushRules.RULE_ID, ruleId);
             rule.set(property, value);
         });
     }
@@ -72,11 +92,16 @@ public final class PushRuleEndpoints {
             case ROOM, SENDER -> body.retain(ACTIONS);
         };
         int index = PushRules.findRuleIndex(rules, ruleId);
-        rule.put(PushRules.RULE_ID, ruleId).put("default", false).put(ENABLED, index < 0 || rules.remove(index).get(ENABLED).booleanValue());
+        rule.put(PushRules.RULE_ID, ruleId)
+                .put("default", false)
+                .put(ENABLED, index < 0 || rules.remove(index).get(ENABLED).booleanValue());
         String before = request.findQueryParameter("before");
         String after = request.findQueryParameter("after");
-        if (before != null) { index = getRuleIndex(rules, requireOwnId(before)); }
-        else if (after != null) { index = getRuleIndex(rules, requireOwnId(after)) + 1; }
+        if (before != null) {
+            index = getRuleIndex(rules, requireOwnId(before));
+        } else if (after != null) {
+            index = getRuleIndex(rules, requireOwnId(after)) + 1;
+        }
         rules.insert(Math.max(0, index), rule);
     }
 
@@ -85,7 +110,8 @@ public final class PushRuleEndpoints {
         editor.accept(changes.withArrayProperty(parseKind(request).getJsonName()));
         int conditionCount = new PushRules(changes, 0).countEventConditions();
         if (conditionCount > MAX_CONDITION_COUNT) {
-            throw MatrixException.createTooLargeError("the enabled push rules would have " + conditionCount + " conditions; the limit is " + MAX_CONDITION_COUNT);
+            throw MatrixException.createTooLargeError("the enabled push rules would have " + conditionCount
+                    + " conditions; the limit is " + MAX_CONDITION_COUNT);
         }
         accountData.storeEntry(session.userId(), AccountData.GLOBAL_SCOPE, PushRules.EVENT_TYPE, changes);
         return Response.EMPTY_OBJECT;
@@ -93,16 +119,21 @@ public final class PushRuleEndpoints {
 
     private static int getRuleIndex(JsonNode rules, String ruleId) {
         int index = PushRules.findRuleIndex(rules, ruleId);
-        if (index < 0) { throw MatrixException.createNotFoundError("the user has no push rule " + ruleId + " of this kind"); }
+        if (index < 0) {
+            throw MatrixException.createNotFoundError("the user has no push rule " + ruleId + " of this kind");
+        }
         return index;
     }
 
     private static String requireOwnId(String ruleId) {
         if (ruleId.isEmpty() || PushRules.isPredefinedId(ruleId) || ruleId.contains("/") || ruleId.contains("\\")) {
-            throw MatrixException.createInvalidParameterError("the rule ID must not be empty, start with a dot, or have a slash or a backslash");
+            throw MatrixException.createInvalidParameterError(
+                    "the rule ID must not be empty, start with a dot, or have a slash or a backslash");
         }
         return JsonFields.requireMaxBytes("the rule ID", ruleId, Identifiers.MAX_BYTES);
     }
 
-    private static RuleKind parseKind(Request request) { return RuleKind.parseKind(request.getPathParameter("kind")); }
+    private static RuleKind parseKind(Request request) {
+        return RuleKind.parseKind(request.getPathParameter("kind"));
+    }
 }
