@@ -15,6 +15,9 @@ Two camps that reached a hub but not each other never converged in a room withou
 
 Only the third rejected option was built. Three servers converge within 60 s of the block (`BlockedPairTest`); before, they never did.
 
+Relayed gaps first competed with the heal on the camps' uplinks: simulated `camps` took 116 s against 103. Waiting for the relay's own heal gave 128 s. With both ends waiting while a link is full it takes 104 s,
+and its `alert` rooms 26 s against 16, for a reason that is not traced. Each figure is of one run.
+
 ## The search of a metered server behind NAT
 
 The same rule does not help there: that server has no connection through which to ask. But its urgent budget repeated the first two candidates, and relayed dials paid for SYNs that they never sent.

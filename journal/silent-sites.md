@@ -24,6 +24,9 @@ The scenario is cut short: 20 s of load, the cut, and 6 s of load. The figures a
 
 A run is bad if the busiest room is hit, so the best runs did not improve. The slowest delivery still takes 6 to 11 s, in rooms with few members on the side; that is not traced.
 
+The whole `unequal-links` and `remote-site` each passed `--require-split-delivery` in one run without the checker. The former healed in 16.8 s on a host that was 89% busy, against 12.5 s at 75% before, and simulated in 13.0 s against 11.5.
+Its p99 within a side during the heal was 10.1 s against 7.6, so that guard is still missed.
+
 Simulated, on seeds 1 to 3, the p99 was 2.08, 1.44 and 1.36 s before, 1.22, 1.03 and 1.33 s with the first fix, and 1.22, 1.22 and 1.43 s with the second too.
 
 ## What failed
