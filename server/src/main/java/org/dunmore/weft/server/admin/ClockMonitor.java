@@ -19,7 +19,7 @@ final class ClockMonitor {
 
     ClockMonitor(ServerContext server) {
         time = server.time();
-        server.feed().addBatchListener(room -> {
+        server.feed().addLiveListener(room -> {
             StoredEvent event = room.getEvent(room.getLength() - 1);
             String originName = room.getOrigin(event).getCertificate().name();
             if (!originName.equals(server.serverName())) {
