@@ -68,6 +68,16 @@ final class ContactGraph {
                     StatusReport.decodeBody(store.loadReport(index).body());
             verticesByName.compute(peer.getName(), (_, _) -> status == null ? null : new Vertex(peer, header, status));
             peer.markReporting();
+            // The connection may end before both ends have listed a link.
+            if (peer.isConnected()) {
+                endOutage(peer.getName());
+                outagesByName.put(
+                        peer.getName(),
+                        new Outage(
+                                context.scheduler().getNow(),
+                                false,
+                                context.scheduler().getWallMillis()));
+            }
             outdated = true;
         }
     }
