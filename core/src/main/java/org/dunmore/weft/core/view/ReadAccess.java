@@ -2,6 +2,10 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
@@ -31,7 +35,7 @@ public final class ReadAccess {
     private final int lastEndedPosition;
 
     /** Computed at its first use, and only if {@link #followsLog}. */
-    private @Nullable PositionRange joinedRange;
+    private @Nullable List<PositionRange> joinedRanges;
 
     // Consecutive events nearly always share their frontier and their setting.
     private int cachedFrontier = StateGraph.EMPTY_FRONTIER;
@@ -140,12 +144,16 @@ public final class ReadAccess {
         if (departure == null) {
             return isJoined();
         }
-        if (followsLog && joinedRange == null) {
-            joinedRange = findJoinedRange(departure);
-        }
-        return (joinedRange != null && joinedRange.containsPosition(event.getPosition()))
+        return (followsLog && isInJoinedRange(event.getPosition(), departure))
                 || isOwnEarlierMessage(event, departure)
                 || ancestry.isInPast(room, event, departure.getPosition());
+    }
+
+    private boolean isInJoinedRange(int position, StateEvent lastDeparture) {
+        if (joinedRanges == null) {
+            joinedRanges = findJoinedRanges(lastDeparture);
+        }
+        return joinedRanges.stream().anyMatch(range -> range.containsPosition(position));
     }
 
     /** The members read a message that was sent before a concurrent removal arrived, so its sender does too. */
@@ -156,30 +164,55 @@ public final class ReadAccess {
                 && !event.isState();
     }
 
-    /**
-     * Returns the positions from the user's latest join to the first event whose arrival may have ended it, which need not
-     * be {@code lastDeparture}: another removal may have won in state resolution until that one arrived.
-     */
-    private PositionRange findJoinedRange(StateEvent lastDeparture) {
+    /** Returns the range of the join that {@code lastDeparture} replaces, and that of the latest concurrent rejoin. */
+    private List<PositionRange> findJoinedRanges(StateEvent lastDeparture) {
         StateEvent join = requireNonNull(findLatestJoin());
-        StateGraph graph = room.getStateGraph();
-        int endPosition = lastDeparture.getPosition();
-        for (int index = graph.getCommittedEventCount() - 1;
-                graph.getEvent(index).getPosition() > join.getPosition();
-                index--) {
-            StateEvent event = graph.getEvent(index);
-            if (event.getPosition() < endPosition && mayEndJoin(event, join)) {
-                endPosition = event.getPosition();
-            }
-        }
+        Optional<StateEvent> rejoin = streamStateEvents(join.getPosition(), lastDeparture.getPosition())
+                .filter(event -> isOwnMemberEvent(event) && event.getMembership() == Membership.JOIN)
+                .findFirst()
+                .map(Memberships::findFirstJoin)
+                .filter(event -> event.getPosition() > join.getPosition() && wasEffectiveOnArrival(event));
+        return Stream.concat(Stream.of(join), rejoin.stream())
+                .map(event -> findJoinedRange(event, lastDeparture))
+                .toList();
+    }
+
+    /**
+     * Returns the positions from {@code join} to the first event whose arrival may have ended it, which need not be
+     * {@code lastDeparture}: another removal may have won in state resolution until that one arrived.
+     */
+    private PositionRange findJoinedRange(StateEvent join, StateEvent lastDeparture) {
+        int endPosition = streamStateEvents(join.getPosition(), lastDeparture.getPosition())
+                .filter(event -> mayEndJoin(event, join))
+                .mapToInt(StateEvent::getPosition)
+                .min()
+                .orElse(lastDeparture.getPosition());
         return new PositionRange(join.getPosition(), endPosition);
+    }
+
+    /** A join that returns after a restore can be concurrent with events that precede it in the log. */
+    private boolean wasEffectiveOnArrival(StateEvent join) {
+        return streamStateEvents(0, join.getPosition())
+                .filter(event -> isOwnMemberEvent(event) || event.isPowerEvent())
+                .allMatch(event -> room.getStateGraph().includesEvent(join.getFrontierBefore(), event));
+    }
+
+    /** Returns the state events strictly between the two positions, the latest first. */
+    private Stream<StateEvent> streamStateEvents(int afterPosition, int beforePosition) {
+        StateGraph graph = room.getStateGraph();
+        return IntStream.iterate(graph.getCommittedEventCount() - 1, index -> index >= 0, index -> index - 1)
+                .mapToObj(graph::getEvent)
+                .takeWhile(event -> event.getPosition() > afterPosition)
+                .filter(event -> event.getPosition() < beforePosition);
+    }
+
+    private boolean isOwnMemberEvent(StateEvent event) {
+        return event.getType().equals(EventTypes.MEMBER) && event.getStateKey().equals(userId);
     }
 
     /** State resolution can drop {@code join} for a concurrent power event, such as a ban of the user's inviter. */
     private boolean mayEndJoin(StateEvent event, StateEvent join) {
-        boolean isOwnMemberEvent =
-                event.getType().equals(EventTypes.MEMBER) && event.getStateKey().equals(userId);
-        return isOwnMemberEvent
+        return isOwnMemberEvent(event)
                 ? event.getMembership() != Membership.JOIN
                 : (event.isPowerEvent() && !room.getStateGraph().includesEvent(event.getFrontierBefore(), join));
     }
