@@ -15,6 +15,9 @@ These were found by reading the fixes. None has been reproduced, and none has a 
 
 One record check of `c93ed7f8` reported two downloads with status 200 whose file was redacted or whose bytes differed. Its output does not say which. The faults included wipes, restores and damage to both copies.
 Two further runs of that seed had no violation.
+The probable cause needs no fault. An uploader may always read their own file, and since the quarantine that file outlives a moderator's redaction. The script picks a reader by the file's random URI,
+so it sometimes picked the uploader. With two servers, the uploader gets 200 and both other members 404; after the erasure all get 404.
+Seed 9103 of the [adapted check](promise-audit.md#the-record-check) had exactly this case, with the right bytes. The original record was not saved, so this is an inference.
 
 ## Damage without a mirror
 

@@ -317,3 +317,28 @@ My first two tests for finding 5 passed without the fix. In the second, the atta
 - The restored servers of `relay-failures` still held sends for up to about 10 s, which is the runner's retry limit. Other seeds can report `send_failed`.
 - The first heals of the two scenarios took 5.5 to 24.3 s, against targets of 11 to 14 s and a bound of 60 s.
 - The timings of bundles, search and attachments, and the promises of `slow-links.md`, were not checked again.
+
+# The record check
+
+A black-box script outside this repository, `record_check.py`, records every client request and response on six to eight real servers during random cuts, kills, pauses, restores and wipes.
+It judges them by a model that it computes from the exported graph, and then plants 15 faults in the record to test itself. It was written for d310361.
+An *anchor* is a user who is never moderated. `--save` keeps the record; a run does not repeat exactly, so a finding without it cannot be examined.
+
+## Adaptations
+
+| Subject | Rule now |
+|---|---|
+| Quarantine | `--quarantine-seconds 9`, the default, restarts all servers with `federation.erasure_quarantine_hours = 0.0025`, and waits 13 s after the last convergence. `C43_not_erased` then applies as before, except to a redaction that the graph shows as [contested](../docs/erasure.md#contested-redactions). With 0 the setting is unchanged: an author's own redaction must be erased, and any other erasure is `C43_erased_in_quarantine` |
+| Power levels | The record keeps the edited user and level, and `/event` of the result. `B1_content_differs` unless the stored delta has no entry but that one, has the request's marker, and is served with that level |
+| Wipes | Every 401 is `R2_replicated_login_lost`. A write is *replicated* if no fault was active within 4 s of it. A rollback no longer excuses the loss of such an event (`B1_confirmed_event_lost`) or account data (`R2_replicated_account_data_lost`). One more room has its only anchor on a server that is rolled back |
+| Damage | The server is killed. One or two files that have a `mirror/NAME.copy` get an inverted bit, 8 KiB of zeros or a truncation at a random offset, or are deleted. `damage_one` spares the copy, and is judged as a kill. `damage_both` treats the copy alike, and is judged as a restore. Each is twice in the list of faults |
+| Downloads | The last 60 uploads, not 25. `K26_wrong_download` is split into `K26_wrong_bytes`, `K26_redacted_file_served` and `K26_erased_file_served_to_uploader`. An uploader's download of a redacted file that is not erased is a note |
+| Server notices | Rooms of `@Weft:SERVER` get no traffic, and are removed from the record |
+| Declines | Of the erasure events whose `decline` names one invite, that with the least ID is shown, and takes the invite's place in the state |
+| Unread counts | Both bounds also count invites of the user |
+| Pages before a departure | `K15_page_skips_event` follows [the range of pages](../docs/history.md#sync). It omits an event that precedes a removal of the user in the log and not in the graph, unless it lies between the user's latest join and the first event that may have ended it |
+
+## Findings
+
+Seed 9101 found `K15_page_skips_event` three times, with 1 to 1,049 events. A user left and rejoined in a split while the other side banned or kicked them. The removal replaced the earlier join,
+and `ReadAccess` took that as the latest. So a lagging client got its own later messages without their ancestors. The rejoin now has a range too (`ConcurrentRejoinTest`).
