@@ -65,7 +65,8 @@ record Notifications(ServerContext context, TimelineServices timeline) {
 
     private static void addDetails(ObjectNode notification, PushEvent event, String userId) {
         notification.setAll(event.json());
-        if (notification.remove("state_key") instanceof JsonNode stateKey) {
+        JsonNode stateKey = notification.remove("state_key");
+        if (stateKey != null) {
             notification.put("user_is_target", stateKey.stringValue().equals(userId));
         }
         Map.of("sender_display_name", event.getDisplayName(event.getSender()), "room_name", event.getRoomName())
@@ -92,7 +93,7 @@ record Notifications(ServerContext context, TimelineServices timeline) {
         RoomView view = timeline.views().getView(room);
         ReadAccess access = view.getAccess(userId);
         StateEvent member = access.getMemberEvent();
-        boolean isDue = member != null && member.getPosition() == position
+        boolean isDue = (member != null && member.getPosition() == position)
                 ? !timeline.userData().isInviteDeclined(userId, room)
                 : access.isJoined()
                         && position > requireNonNull(access.findLatestJoin()).getPosition()
