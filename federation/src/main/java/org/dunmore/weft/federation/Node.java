@@ -30,6 +30,8 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway.RemoteInvite;
 import org.dunmore.weft.federation.RoomGateway.RoomStatus;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.archive.ArchiveSettings;
+import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.federation.ban.AdvanceBans;
 import org.dunmore.weft.federation.bundle.Bundles;
 import org.dunmore.weft.federation.catchup.SourceStatus;
@@ -128,6 +130,7 @@ public final class Node implements Protocol, RoomGateway {
     private final ReportExchange reports;
     private @Nullable MediaService media;
     private @Nullable Eraser eraser;
+    private @Nullable Archives archives;
 
     public Node(
             ServerIdentity identity,
@@ -266,6 +269,12 @@ public final class Node implements Protocol, RoomGateway {
             MediaFiles files, Function<Room, RoomView> views, LongToIntFunction packetRoundTrips) {
         media = new MediaService(context, peers, replicator, files, views, invites::listInvites, packetRoundTrips);
         return media;
+    }
+
+    /** Starts to serve and fetch evicted history. Call it once, before the first poll. */
+    public Archives startArchives(ArchiveSettings settings, Runnable pollRequester) {
+        archives = new Archives(context, peers, holderCounter, settings, pollRequester);
+        return archives;
     }
 
     /** Starts to confirm redactions and to erase content. Call it once, before the first poll. */
@@ -629,6 +638,10 @@ public final class Node implements Protocol, RoomGateway {
                     return logHost.handleRequest(connection, request);
                 }
                 case Message.ServerLog(LogMessage.Response response) -> serverLog.handleResponse(connection, response);
+                case Message.Archive archiveMessage
+                when archives != null -> {
+                    return archives.handleMessage(connection, archiveMessage);
+                }
                 case Message.Mailbox(MailboxMessage body) -> {
                     return mailbox.handleMessage(connection, body);
                 }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.compression.BatchCodec;
 import org.dunmore.weft.federation.compression.IdShortener;
+import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.LinkMessage;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MailboxMessage;
@@ -31,6 +32,7 @@ public interface Protocol {
             MediaMessage.FEATURE,
             Message.DirectPack.FEATURE,
             LogMessage.FEATURE,
+            ArchiveMessage.FEATURE,
             MailboxMessage.FEATURE,
             BatchCodec.FEATURE,
             IdShortener.FEATURE,

@@ -15,6 +15,7 @@ import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.admin.AdminApi;
 import org.dunmore.weft.server.admin.AdminContext;
+import org.dunmore.weft.server.admin.DiskBudget;
 import org.dunmore.weft.server.client.ClientApi;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.HostAndPort;
@@ -152,6 +153,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     private Components createComponents() {
         ServerConfig config = setup.config();
         ServerConfig.Federation federation = config.federation();
+        config.storage().requireOtherArchives(setup.identity().certificate().name());
         DataOwner.claimStore(
                 committer.getStore(), setup.identity().certificate().name(), setup.trustRoot());
         StoreRepair.repairOnce(committer.getStore(), setup.identity());
@@ -214,7 +216,9 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 clientApi,
                 mediaApi,
                 clientServer,
-                node.startEraser(clientApi::getView, federation.erasureQuarantine())));
+                node.startEraser(clientApi::getView, federation.erasureQuarantine()),
+                new DiskBudget(
+                        context, database, node.startArchives(config.storage().archives(), newDriver::requestPoll))));
         node.startDeletingRooms(clientApi.getRoomUsage()::isUnused);
         node.getServerLog().setRecoveryKey(RecoveryKeyFile.fromConfig(config).readPublicKey());
         node.getServerLog().startReplication();

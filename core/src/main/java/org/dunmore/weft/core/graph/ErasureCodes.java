@@ -31,7 +31,7 @@ public final class ErasureCodes {
         return createCode(
                 erasedEvent.getId(),
                 erasedEvent.hasVerifiableRemnant(),
-                erasedEvent.getBody().content());
+                erasedEvent.getLocalBody().content());
     }
 
     static String createCode(EventId id, boolean verifiableRemnant, byte[] remnant) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
@@ -140,7 +141,8 @@ final class EventLog implements RowContext {
     void eraseRow(int position, PackedBody erasedBody) {
         int rowIndex = position & (Segment.ROW_COUNT - 1);
         int startPosition = position - rowIndex;
-        ByteWriter row = caches.rowWriter().encodeErasedRow(getEvent(position), erasedBody);
+        StoredEvent event = getEvent(position);
+        ByteWriter row = caches.rowWriter().encodeWholeRow(event, erasedBody, event.getSignature());
         texts.replaceLongText(position, erasedBody);
         caches.rows().remove(roomNumber, position);
         if (position >= getOpenStart()) {
@@ -155,6 +157,18 @@ final class EventLog implements RowContext {
             storeSegment(startPosition, erased, COMPRESSION);
             caches.segments().addSealed(roomNumber, startPosition, erased);
         }
+    }
+
+    /** Replaces each row of a full segment for which {@code encoder} returns another. Writes nothing if that throws. */
+    void rewriteSegment(int startPosition, Function<StoredEvent, @Nullable ByteWriter> encoder) {
+        Segment segment = loadSegment(startPosition);
+        Segment rewritten = segment.copyWithRows(rowIndex -> {
+            caches.rows().remove(roomNumber, startPosition + rowIndex);
+            return encoder.apply(new StoredEvent(
+                    this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], startPosition + rowIndex));
+        });
+        caches.segments().removeSegment(roomNumber, startPosition);
+        storeSegment(startPosition, rewritten, COMPRESSION);
     }
 
     /** Deletes the stored rows of the tail that a full segment or an erasure has superseded. */

@@ -81,7 +81,7 @@ public final class EventSet {
         for (int position = room.getLength() - 1; position >= startPosition; position--) {
             StoredEvent event = room.getEvent(position);
             if (contains(event) && !held.contains(event) && !covered.contains(event)) {
-                if (room.findSignature(event) == null) {
+                if (!event.hasSignature() && room.findSignature(event) == null) {
                     return false;
                 }
                 covered.add(event);

@@ -96,7 +96,7 @@ public final class LastServers {
     static boolean mayReopenRoom(Room room, StoredEvent event) {
         String sender = event.getSender();
         return event.isAccepted()
-                && event.getBody().type().equals(EventTypes.MEMBER)
+                && event.getType().equals(EventTypes.MEMBER)
                 && sender.equals(event.getBody().stateKey())
                 && IntStream.of(event.getParentPositions())
                         .noneMatch(position -> isJoined(

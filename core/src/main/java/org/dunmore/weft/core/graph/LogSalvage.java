@@ -273,7 +273,7 @@ public final class LogSalvage implements RowContext {
     private @Nullable EventBody readBody(StoredEvent row) {
         senderIndex = -1;
         try {
-            return row.getBody();
+            return row.isEvicted() ? null : row.getBody();
         } catch (NullPointerException | IndexOutOfBoundsException | MalformedDataException _) {
             return null;
         }

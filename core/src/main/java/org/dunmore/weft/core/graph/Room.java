@@ -203,8 +203,13 @@ public final class Room {
      * @param proof a verified proof, or null on the operator's order
      */
     public void eraseContent(int position, @Nullable ErasureProof proof) {
-        EventBody formerBody = getEvent(position).getBody();
-        log.eraseRow(position, PackedBody.fromBody(formerBody.eraseContent(proof)));
+        StoredEvent event = getEvent(position);
+        EventBody formerBody = event.getLocalBody();
+        if (event.isEvicted()) {
+            getEvictedHistory().eraseStub(event, proof);
+        } else {
+            log.eraseRow(position, PackedBody.fromBody(formerBody.eraseContent(proof)));
+        }
         packInvalidator.accept(position);
         if (formerBody.erasure() == null) {
             store.put(Table.UNSCRUBBED_ERASURES.createKey(number, position), new byte[0]);
@@ -215,6 +220,10 @@ public final class Room {
     /** Sets the callback that must drop every encoded pack which holds the position of an event that was just erased. */
     public void setPackInvalidator(IntConsumer invalidator) {
         packInvalidator = invalidator;
+    }
+
+    public EvictedHistory getEvictedHistory() {
+        return new EvictedHistory(store, this, registry.caches);
     }
 
     EventLog getLog() {
@@ -265,12 +274,22 @@ public final class Room {
 
     /** Rebuilds the hashed form of a stored event, with the ID computed anew. */
     public Event rebuildEvent(StoredEvent event) {
+        return rebuildEvent(event, event.getBody());
+    }
+
+    /** Returns whether the ID of {@code event}, which is no state event, covers {@code content}. */
+    public boolean isContentOf(StoredEvent event, byte[] content) {
+        return rebuildEvent(event, new EventBody(event.getSender(), event.getType(), null, content))
+                .id()
+                .equals(event.getId());
+    }
+
+    private Event rebuildEvent(StoredEvent event, EventBody body) {
         EventId[] cited = Arrays.stream(event.getParentPositions())
                 .mapToObj(position -> getEvent(position).getId())
                 .toArray(EventId[]::new);
         ServerKey origin = getOrigin(event).getCertificate().key();
-        return createEvent(
-                event.getFormat(), origin, event.getSequence(), cited, event.getTimestamp(), event.getBody());
+        return createEvent(event.getFormat(), origin, event.getSequence(), cited, event.getTimestamp(), body);
     }
 
     /** Creates an event of this room. If {@code sequence} is above 1, the first of {@code cited} is {@code previous}. */

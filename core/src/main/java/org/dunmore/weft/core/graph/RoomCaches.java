@@ -25,6 +25,7 @@ record RoomCaches(
         SizedCache<int[]> idTables,
         SizedCache<int[]> pasts,
         StateCaches state,
+        FetchedChunks fetchedChunks,
         RowWriter rowWriter,
         ByteWriter blockBuffer) {
     /** Holds the buffer of the largest segment. */
@@ -49,6 +50,7 @@ record RoomCaches(
                 new SizedCache<>(ID_TABLE_BYTES, table -> Integer.BYTES * table.length),
                 new SizedCache<>(PAST_BYTES, sequences -> ENTRY_OVERHEAD_BYTES + Integer.BYTES * sequences.length),
                 new StateCaches(pages),
+                new FetchedChunks(),
                 new RowWriter(),
                 new ByteWriter());
     }

@@ -167,6 +167,10 @@ public final class RoomRegistry {
         }
     }
 
+    public FetchedChunks getFetchedChunks() {
+        return caches.fetchedChunks();
+    }
+
     public DeletedRooms getDeletedRooms() {
         return deletedRooms;
     }

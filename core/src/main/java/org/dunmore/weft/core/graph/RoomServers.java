@@ -202,7 +202,7 @@ public final class RoomServers {
      * an invitee, or the leave of a server that was not joined at the last count. It resolves no state.
      */
     boolean mayBeRemoval(StoredEvent event) {
-        EventBody body = event.getBody();
+        EventBody body = event.getLocalBody();
         if (!event.isAccepted() || !body.type().equals(EventTypes.MEMBER)) {
             return event.isAccepted()
                     && (body.type().equals(EventTypes.JOIN_RULES) || body.type().equals(EventTypes.POWER_LEVELS));

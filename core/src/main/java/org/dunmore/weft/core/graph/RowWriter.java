@@ -6,6 +6,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Erasure;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.PackedBody;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the rows that {@link StoredEvent} decodes. */
 final class RowWriter {
@@ -86,19 +87,29 @@ final class RowWriter {
         return row;
     }
 
-    /** Like {@link #encodeRow}, for the row of {@code event} with the content of {@code erasedBody}. */
-    ByteWriter encodeErasedRow(StoredEvent event, PackedBody erasedBody) {
-        boolean longText = erasedBody.textLength() > TextStore.MAX_SHORT_TEXT_BYTES;
-        byte[] fields = event.copyFieldsBeforeContent();
+    /** Like {@link #encodeRow}, for the row of {@code event} with {@code body}. It refers to no block and no chunk. */
+    ByteWriter encodeWholeRow(StoredEvent event, PackedBody body, byte @Nullable [] signature) {
+        boolean longText = body.textLength() > TextStore.MAX_SHORT_TEXT_BYTES;
         row.clear();
-        row.writeByte((fields[0] & ~(StoredEvent.LONG_TEXT | StoredEvent.TEXT_IN_BLOCK))
-                | (longText ? StoredEvent.LONG_TEXT : 0));
-        row.writeBytes(fields, 1, fields.length - 1);
-        writeContentHeader(event.getFormat(), erasedBody, false);
+        event.writeFieldsBeforeContent(longText ? StoredEvent.LONG_TEXT : 0, signature, row);
+        writeContentHeader(
+                event.getFormat(), body, body.erasure() == null && (event.getContentFlags() & StoredEvent.FLAT) != 0);
         if (!longText) {
-            erasedBody.writeText(row);
+            body.writeText(row);
         }
         return row;
+    }
+
+    /** Like {@link #encodeRow}, for the stub of {@code event}. An empty {@code summary} stands for a plain text. */
+    ByteWriter encodeStub(StoredEvent event, @Nullable Erasure erasure, byte[] summary) {
+        row.clear();
+        event.writeFieldsBeforeContent(StoredEvent.STUB, null, row);
+        if (erasure == null) {
+            row.writeByte(event.getContentFlags());
+        } else {
+            erasure.write(row.writeByte((event.getContentFlags() & StoredEvent.CURRENT_FORMAT) | StoredEvent.ERASED));
+        }
+        return row.writeVarint(event.getTextLength()).writeSizedBytes(summary);
     }
 
     private void writeContentHeader(int format, PackedBody body, boolean flat) {

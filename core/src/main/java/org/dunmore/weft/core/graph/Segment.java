@@ -1,9 +1,13 @@
 package org.dunmore.weft.core.graph;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
+import org.jspecify.annotations.Nullable;
 
 /** Up to {@link #ROW_COUNT} consecutive rows, each after its varint length, as they are stored. */
 final class Segment {
@@ -53,11 +57,16 @@ final class Segment {
 
     /** Returns a segment that has {@code row} at {@code rowIndex}. This one stays valid for its readers. */
     Segment copyWithRow(int rowIndex, ByteWriter row) {
-        Segment copy = new Segment(data.size() + row.size());
+        return copyWithRows(index -> index == rowIndex ? row : null);
+    }
+
+    /** Like {@link #copyWithRow}, for each row index for which {@code replacer} does not return null. */
+    Segment copyWithRows(IntFunction<@Nullable ByteWriter> replacer) {
+        Segment copy = new Segment(data.size());
         ByteReader reader = new ByteReader(data.getBuffer(), startOffset, data.size());
         for (int index = 0; index < rowCount; index++) {
             ByteWriter formerRow = ByteWriter.wrap(reader.readBytes(reader.readVarint()));
-            copy.appendRow(index == rowIndex ? row : formerRow);
+            copy.appendRow(requireNonNullElse(replacer.apply(index), formerRow));
         }
         return copy;
     }

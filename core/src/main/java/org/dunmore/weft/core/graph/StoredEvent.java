@@ -1,7 +1,7 @@
 package org.dunmore.weft.core.graph;
 
-import java.util.Arrays;
 import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.Erasure;
@@ -25,6 +25,9 @@ public final class StoredEvent {
     static final int LONG_TEXT = 32;
     static final int MESSAGE_TYPE = 64;
     static final int TEXT_IN_BLOCK = 128;
+
+    /** Both flags together mark a stub of {@link EvictedHistory}. It omits the signature, and has a summary in place of the text. */
+    static final int STUB = LONG_TEXT | TEXT_IN_BLOCK;
 
     /** A bit of the byte that holds the content form. Without it the event has {@link Event#LEGACY_FORMAT}. */
     static final int CURRENT_FORMAT = 128;
@@ -77,6 +80,19 @@ public final class StoredEvent {
         return hasFlag(STATE);
     }
 
+    /** Returns whether {@link #getBody}, {@link #getPackedBody} and {@link #getSignature} can throw {@link EvictedContentException}. */
+    public boolean isEvicted() {
+        return (data[offset] & STUB) == STUB;
+    }
+
+    public boolean hasSignature() {
+        return hasFlag(SIGNED);
+    }
+
+    boolean hasTextInBlock() {
+        return (data[offset] & STUB) == TEXT_IN_BLOCK;
+    }
+
     /** Returns whether signatures up to this position cover every event up to this position. */
     public boolean isCutPoint() {
         return hasFlag(CUT_POINT);
@@ -116,7 +132,12 @@ public final class StoredEvent {
 
     /** Returns the origin's signature on this event; null if only a later event of its chain carries one. */
     public byte @Nullable [] getSignature() {
-        return hasFlag(SIGNED) ? skipLinks().readBytes(Ed25519.SIGNATURE_BYTES) : null;
+        if (!hasSignature()) {
+            return null;
+        }
+        return isEvicted()
+                ? log.getTexts().getEvictedEntry(position, true).signature()
+                : skipLinks().readBytes(Ed25519.SIGNATURE_BYTES);
     }
 
     /** Returns the sender of {@link #getBody} without decoding the rest. */
@@ -161,13 +182,33 @@ public final class StoredEvent {
         return Remnants.isVerifiable(getFormat(), getType(), isState());
     }
 
-    byte[] copyFieldsBeforeContent() {
-        return Arrays.copyOfRange(data, offset, skipToContent().getOffset());
+    /** Writes the fields before the content, with {@code signature}, and with {@code textFlags} as the bits of {@link #STUB}. */
+    void writeFieldsBeforeContent(int textFlags, byte @Nullable [] signature, ByteWriter row) {
+        row.writeByte((data[offset] & ~STUB) | textFlags);
+        row.writeBytes(data, offset + ID_OFFSET, skipLinks().getOffset() - offset - ID_OFFSET);
+        if (signature != null) {
+            row.writeBytes(signature);
+        }
+        int bodyOffset = skipToBody().getOffset();
+        row.writeBytes(data, bodyOffset, skipToContent().getOffset() - bodyOffset);
+    }
+
+    int getContentFlags() {
+        return skipToContent().readByte();
+    }
+
+    /** Returns {@link PackedBody#textLength()} without reading the text, which may be evicted. */
+    public int getTextLength() {
+        ByteReader reader = skipToContent();
+        if ((reader.readByte() & ERASED) != 0) {
+            Erasure.read(reader);
+        }
+        return reader.readVarint();
     }
 
     /** If the text is in the decompressed {@code block}, copies it to the same offset of {@code target}. */
     void copyBlockText(byte[] block, byte[] target) {
-        if (hasFlag(TEXT_IN_BLOCK)) {
+        if (hasTextInBlock()) {
             ByteReader reader = skipToContent();
             if ((reader.readByte() & ERASED) != 0) {
                 // The event arrived erased, so its text in the block is the remnant, which its ID covers.
@@ -213,6 +254,26 @@ public final class StoredEvent {
 
     /** Like {@link #getBody}, without a copy of the content. */
     public PackedBody getPackedBody() {
+        PackedBody local = getLocalPackedBody();
+        if (!isEvicted()) {
+            return local;
+        }
+        EventBody body = new EventBody(
+                local.sender().userId(),
+                local.type(),
+                null,
+                log.getTexts().getEvictedEntry(position, false).content());
+        Erasure erasure = local.erasure();
+        return PackedBody.fromBody(erasure == null ? body : body.eraseContent(erasure.proof()));
+    }
+
+    /** Like {@link #getBody}, but never fetches. An evicted content has only its {@code msgtype}, relation and mentions. */
+    public EventBody getLocalBody() {
+        return getLocalPackedBody().toBody();
+    }
+
+    /** Like {@link #getLocalBody}, without a copy of the content. */
+    public PackedBody getLocalPackedBody() {
         ByteReader reader = skipToBody();
         Sender sender = new Sender(readSender(reader));
         String type = readType(reader);
@@ -223,7 +284,11 @@ public final class StoredEvent {
         int textLength = reader.readVarint();
         byte[] buffer = data;
         int textOffset = reader.getOffset();
-        if (hasFlag(LONG_TEXT)) {
+        if (isEvicted()) {
+            textLength = reader.readVarint();
+            textOffset = reader.getOffset();
+            form = textLength == 0 && erasure == null ? form : ContentForm.VERBATIM;
+        } else if (hasFlag(LONG_TEXT)) {
             buffer = log.getTexts().getLongText(position);
             textOffset = 0;
         } else if (hasFlag(TEXT_IN_BLOCK)) {
@@ -256,7 +321,7 @@ public final class StoredEvent {
 
     private ByteReader skipToBody() {
         ByteReader reader = skipLinks();
-        reader.skip(hasFlag(SIGNED) ? Ed25519.SIGNATURE_BYTES : 0);
+        reader.skip(hasSignature() && !isEvicted() ? Ed25519.SIGNATURE_BYTES : 0);
         return reader;
     }
 

@@ -67,6 +67,11 @@ final class TextStore {
         }
     }
 
+    /** See {@link FetchedChunks#getEntry}. */
+    HistoryChunk.Entry getEvictedEntry(int position, boolean needsSignature) {
+        return caches.fetchedChunks().getEntry(store, roomNumber, position, needsSignature);
+    }
+
     byte[] getLongText(int position) {
         return requireNonNull(store.get(Table.LONG_TEXTS.createKey(roomNumber, position)));
     }

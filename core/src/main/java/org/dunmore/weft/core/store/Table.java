@@ -177,7 +177,7 @@ public enum Table {
     UNAPPLIED_RECEIPTS(0xF5),
     READER_COUNTS(0xF6),
 
-    // Media: 0x80-0x8F
+    // Media: 0x80-0x87
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81, Kind.PRIMARY),
     MEDIA_UPLOADS(0x82, Kind.PRIMARY),
@@ -186,6 +186,13 @@ public enum Table {
     UPLOAD_CHUNKS(0x85, Kind.REPLICATED),
     UNARCHIVED_UPLOADS(0x86),
     VERIFIED_FORWARDS(0x87, Kind.REPLICATED),
+
+    // Eviction and retention: 0x88-0x8F
+    EVICTED_CHUNKS(0x88),
+    EVICTION_CURSORS(0x89),
+    ERASED_STUBS(0x8A),
+    HOSTED_CHUNKS(0x8B, Kind.PRIMARY),
+    HOSTED_CHUNK_TOTALS(0x8C, Kind.PRIMARY),
 
     // Encryption keys and to-device messages: 0xE0-0xF3
     DEVICE_KEYS(0xE0, Kind.REPLICATED),

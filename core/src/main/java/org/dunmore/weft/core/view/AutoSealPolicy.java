@@ -193,7 +193,7 @@ public final class AutoSealPolicy {
                 }
                 StoredEvent event = room.getEvent(scannedLength++);
                 if (event.getFrontierBefore() != room.getCurrentFrontier() && ++eventCount < MIN_PACK_EVENT_COUNT) {
-                    contentBytes += event.getPackedBody().getContentLength();
+                    contentBytes += event.getLocalPackedBody().getContentLength();
                 }
                 long startWork = evasions.getWorkCount();
                 examineEvent(event);

@@ -121,7 +121,7 @@ public final class RelationIndex {
         Relation expected = new Relation(type, parent.getId());
         return Stream.concat(indexed, unindexed)
                 .limit(MAX_PARSED_EVENTS)
-                .filter(event -> expected.equals(Relation.fromBody(event.getBody())));
+                .filter(event -> expected.equals(Relation.fromBody(event.getLocalBody())));
     }
 
     public static byte[] hashParent(EventId parentId) {
@@ -159,7 +159,7 @@ public final class RelationIndex {
             if (event.isFlatMessage() || event.isMerge()) {
                 continue;
             }
-            EventBody body = event.getBody();
+            EventBody body = event.getLocalBody();
             byteCount += body.content().length;
             Relation relation = event.isAccepted() ? Relation.fromBody(body) : null;
             if (relation != null && indexedLength > 0 && !body.type().equals(EventTypes.REDACTION)) {

@@ -109,8 +109,7 @@ public final class RoomView {
                     ? null
                     : new ShownEvent(event, leave, null, false);
         }
-        EventBody body = event.getBody();
-        if (body.type().equals(EventTypes.REDACTION)) {
+        if (event.getType().equals(EventTypes.REDACTION)) {
             dependencies.hasRedaction = true;
             StoredEvent target = redactions.findTarget(event);
             Redactions.Effect effect = redactions.computeEffect(event, target);
@@ -124,11 +123,11 @@ public final class RoomView {
                 return null;
             }
         }
-        if (seals.isVoid(event, body.sender())) {
+        if (seals.isVoid(event, event.getSender())) {
             retractions.addOmittedEvent(event);
             return null;
         }
-        return annotateEvent(event, body, dependencies);
+        return annotateEvent(event, dependencies);
     }
 
     /** Returns the leave as which {@code event} is shown, if it publishes the decline of an invite. */
@@ -154,8 +153,7 @@ public final class RoomView {
     /** Returns an accepted event with its redaction and label, even if timelines omit it: a void event may be state. */
     public ShownEvent showAcceptedEvent(int position, ViewDependencies dependencies) {
         updateState();
-        StoredEvent event = room.getEvent(position);
-        return annotateEvent(event, event.getBody(), dependencies);
+        return annotateEvent(room.getEvent(position), dependencies);
     }
 
     /** Like {@link #showAcceptedEvent}, but without the ban label, which can cost a search of the log. */
@@ -166,7 +164,7 @@ public final class RoomView {
         if (leave != null) {
             return new ShownEvent(event, leave, null, false);
         }
-        EventBody body = event.getBody();
+        EventBody body = event.getLocalBody();
         return new ShownEvent(event, body, findRedaction(event, body, dependencies), false);
     }
 
@@ -248,7 +246,8 @@ public final class RoomView {
         restricted = true;
     }
 
-    private ShownEvent annotateEvent(StoredEvent event, EventBody body, ViewDependencies dependencies) {
+    private ShownEvent annotateEvent(StoredEvent event, ViewDependencies dependencies) {
+        EventBody body = event.getLocalBody();
         int banPosition = findBanPosition(body.sender());
         dependencies.banPositionsBySender.putIfAbsent(body.sender(), banPosition);
         return new ShownEvent(

@@ -11,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param concurrentWithBan whether the sender is banned, and the ban does not have the event in its causal past
  */
 public record ShownEvent(
-        StoredEvent event, EventBody body, @Nullable StoredEvent redaction, boolean concurrentWithBan) {}
+        StoredEvent event, EventBody localBody, @Nullable StoredEvent redaction, boolean concurrentWithBan) {
+    /** Returns {@link #localBody}, or fetches the content of an evicted event that is not redacted. */
+    public EventBody body() {
+        return redaction == null && event.isEvicted() ? event.getBody() : localBody;
+    }
+}

@@ -29,9 +29,8 @@ public final class GapSize {
         int contentBytes = 0;
         for (int index = 0; index < SAMPLE_COUNT; index++) {
             contentBytes += room.getEvent(room.getLength() - 1 - index * eventCount / SAMPLE_COUNT)
-                    .getBody()
-                    .content()
-                    .length;
+                    .getLocalPackedBody()
+                    .getContentLength();
         }
         // Text compresses to about half.
         return contentBytes / SAMPLE_COUNT / 2;

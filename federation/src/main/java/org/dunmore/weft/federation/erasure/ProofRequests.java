@@ -10,6 +10,7 @@ import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.gateway.Delivery;
@@ -136,8 +137,16 @@ final class ProofRequests {
             Long effectiveMillis = listener.measureEffectiveMillis(room, redactionPosition, target);
             return effectiveMillis == null
                     ? null
-                    : new ErasureRequest(
-                            room.getId(), eventId, effectiveMillis, new EventCodec().encode(room.rebuildEvent(target)));
+                    : new ErasureRequest(room.getId(), eventId, effectiveMillis, encodeTarget(target));
+        }
+
+        /** Without an encoding an origin that lacks the event leaves the request unsettled, so it is repeated after the fetch. */
+        private byte[] encodeTarget(StoredEvent target) {
+            try {
+                return new EventCodec().encode(room.rebuildEvent(target));
+            } catch (EvictedContentException _) {
+                return new byte[0];
+            }
         }
 
         @Override

@@ -1,5 +1,8 @@
 package org.dunmore.weft.federation.gateway;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +46,7 @@ public final class HolderCounter {
     private static final int QUERIES_PER_SECOND = 5;
 
     private static final int NO_QUERY_ID = 0;
+    private static final int MAX_ASKED_MEMBERS = 3;
 
     private final Scheduler scheduler;
     private final long ownNameHash;
@@ -66,6 +70,25 @@ public final class HolderCounter {
                         ? CompletableFuture.completedFuture(hashes)
                         : repeatQuery(roomId, eventId, hashes))
                 .thenApply(List::size);
+    }
+
+    /** Completes with whether one of a few members, connected ones first, confirms the event. A silent room has no links. */
+    public CompletableFuture<Boolean> findOtherHolder(RoomId roomId, EventId eventId) {
+        RoomReplica replica = replicator.findReplica(roomId);
+        List<Peer> members = new ArrayList<>(replica == null ? List.of() : replica.getMembers());
+        members.removeIf(member -> member.getNameHash() == ownNameHash);
+        Collections.rotate(members, scheduler.drawRandom(members.size() + 1));
+        members.sort(Comparator.comparing(member -> !member.isConnected()));
+        CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+        for (Peer member : members.subList(0, Math.min(members.size(), MAX_ASKED_MEMBERS))) {
+            result = result.thenCompose(isFound -> isFound
+                    ? CompletableFuture.completedFuture(true)
+                    : requests.sendRequest(
+                                    member, TIMEOUT_MILLIS, id -> new HoldersQuery(roomId, id, eventId, 0, NO_QUERY_ID))
+                            .thenApply(payload -> new ByteReader(payload).readVarint() > 0)
+                            .exceptionally(_ -> false));
+        }
+        return result;
     }
 
     private CompletableFuture<List<Long>> repeatQuery(RoomId roomId, EventId eventId, List<Long> knownHashes) {

@@ -347,7 +347,7 @@ final class InviteIndexer {
             List<EventBody> redactedBodies = current.redactedIds.stream()
                     .map(room::findPosition)
                     .filter(position -> position >= 0 && isRedacted(room, position))
-                    .map(position -> room.getEvent(position).getBody())
+                    .map(position -> room.getEvent(position).getLocalBody())
                     .toList();
             List<OutboundInvite> page = table.listPage(roomId, current.previous, MAX_INVITES_PER_SLICE);
             for (OutboundInvite invite : page) {
@@ -367,7 +367,7 @@ final class InviteIndexer {
         }
 
         private boolean isRedacted(Room room, int position) {
-            EventBody body = room.getEvent(position).getBody();
+            EventBody body = room.getEvent(position).getLocalBody();
             return body.erasure() != null
                     || !Arrays.equals(
                             body.content(),

@@ -54,6 +54,6 @@ public final class ErasedFiles {
             return false;
         }
         int position = room.findPosition(reference.eventId());
-        return position >= 0 && room.getEvent(position).getBody().erasure() != null;
+        return position >= 0 && room.getEvent(position).getErasure() != null;
     }
 }

@@ -59,8 +59,9 @@ final class InviteAvatars {
     static @Nullable Citation findCitation(
             KeyValueStore store, Room room, MediaMessage.Reference reference, String serverName) {
         int position = room.findPosition(reference.eventId());
-        String userId =
-                position < 0 ? null : room.getEvent(position).getPackedBody().stateKey();
+        String userId = position < 0
+                ? null
+                : room.getEvent(position).getLocalPackedBody().stateKey();
         if (userId == null || !Identifiers.isUserOfServer(userId, serverName)) {
             return null;
         }

@@ -164,7 +164,7 @@ final class MediaRights {
         if (access.canSee(citation.position())) {
             return true;
         }
-        EventBody body = citation.room().getEvent(citation.position()).getBody();
+        EventBody body = citation.room().getEvent(citation.position()).getLocalBody();
         String stateKey = body.stateKey();
         StateEvent current = stateKey == null
                 ? null

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.dunmore.weft.core.codec.TextModel;
 import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
@@ -85,6 +86,9 @@ final class OutboundStream implements Connection.StreamWorker {
     private byte @Nullable [] pendingPack;
     /** Whether a worker is encoding the next {@link #pendingPack}. */
     private boolean compacting;
+
+    /** Whether the next pack needs evicted history, which is being fetched. */
+    private boolean awaitsArchive;
 
     private int pendingOffset;
     private int pendingBacklogCount;
@@ -201,6 +205,7 @@ final class OutboundStream implements Connection.StreamWorker {
     public boolean hasWork() {
         return !closed
                 && !compacting
+                && !awaitsArchive
                 && local.getNow() >= startMillis
                 && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
                 && local.rights().isCurrentFor(connection.getPeer().getName())
@@ -230,7 +235,16 @@ final class OutboundStream implements Connection.StreamWorker {
                 && cursor < getLimit()
                 && creditBytes > 0
                 && (getLimit() - cursor <= MAX_INTERLEAVED_EVENT_COUNT || !connection.isChunking())) {
-            cost += preparePack();
+            try {
+                cost += preparePack();
+            } catch (EvictedContentException e) {
+                awaitsArchive = true;
+                e.runAfterFetch(() -> {
+                    awaitsArchive = false;
+                    scheduleWork();
+                });
+                return cost + (long) BUILT_EVENT_COST * targetCount;
+            }
         }
         if (pendingPack != null) {
             cost += sendChunk(pendingPack);

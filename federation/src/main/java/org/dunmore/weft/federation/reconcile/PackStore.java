@@ -168,6 +168,7 @@ final class PackStore {
     /** A worker encodes the pack, because that would hold up the protocol for 10 to 20 ms. */
     @SuppressWarnings("ReferenceEquality")
     private void startBuild() {
+        storedEndPosition = Math.max(storedEndPosition, room.getEvictedHistory().findResidentStart());
         if (unencodedPack != null || !hasUnstoredEvents()) {
             return;
         }
@@ -221,7 +222,10 @@ final class PackStore {
         if (room.isDeleted()) {
             return;
         }
-        if (droppedRanges.element().getEndPosition() <= buildLimit.getAsInt()) {
+        if (droppedRanges.element().getStartPosition()
+                < room.getEvictedHistory().findEndPosition()) {
+            droppedRanges.remove();
+        } else if (droppedRanges.element().getEndPosition() <= buildLimit.getAsInt()) {
             LogRange range = droppedRanges.remove();
             PackBuilder.Result result = PackBuilder.buildPack(
                     room, range.getStartPosition(), range.getEndPosition(), range.getEventCount(), _ -> false);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
@@ -152,13 +153,27 @@ final class RoomArchive {
                 alarm.wakeAfter(STORAGE_POLL_MILLIS);
                 return;
             } else if (isRewriting()) {
-                fillGap(getRoom(gapRoomIds.getFirst()));
+                runStep(gapRoomIds, getRoom(gapRoomIds.getFirst()), this::fillGap);
             } else {
-                extendArchive(getRoom(appendedRoomIds.removeFirst()));
+                runStep(appendedRoomIds, getRoom(appendedRoomIds.removeFirst()), this::extendArchive);
             }
         }
         if (!isIdle()) {
             alarm.wakeAfter(1);
+        }
+    }
+
+    /** A room whose other members have left may have evicted history. It leaves {@code queue} until that is fetched. */
+    private void runStep(Set<RoomId> queue, Room room, Consumer<Room> step) {
+        try {
+            step.accept(room);
+        } catch (EvictedContentException e) {
+            queue.remove(room.getId());
+            e.runAfterFetch(() -> {
+                if (!room.isDeleted() && queue.add(room.getId())) {
+                    alarm.wakeNow();
+                }
+            });
         }
     }
 
@@ -168,9 +183,9 @@ final class RoomArchive {
             gapRoomIds.remove(room.getId());
             return;
         }
+        int endPosition = writeChunk(room, gap.startPosition(), gap.endPosition());
         index.removeGap(room, gap);
-        index.addGap(
-                room, new ChunkIndex.Gap(writeChunk(room, gap.startPosition(), gap.endPosition()), gap.endPosition()));
+        index.addGap(room, new ChunkIndex.Gap(endPosition, gap.endPosition()));
         lastRewriteMillis = context.scheduler().getNow();
     }
 

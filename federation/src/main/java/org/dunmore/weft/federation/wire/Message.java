@@ -460,6 +460,9 @@ public sealed interface Message {
     /** A message about the status reports and user lists of all servers. */
     record Reports(ReportMessage body) implements Message {}
 
+    /** A request about evicted history, or the result of the one with {@code requestId}. */
+    record Archive(int requestId, ArchiveMessage body) implements Message {}
+
     record LinkControl(LinkMessage body) implements Message {}
 
     /** {@code shareCount} is the number of peers that share the budget for receipts on the sender's uplink. */

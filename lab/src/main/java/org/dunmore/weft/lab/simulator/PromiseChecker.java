@@ -352,7 +352,7 @@ final class PromiseChecker {
         StateEvent seal = room.getCurrentState().get(EventTypes.SEAL, StateChange.USER_SEAL_PREFIX + event.getSender());
         requirePromise(
                 !getOriginServer(room, event).isHonest()
-                        || event.getBody().type().equals(EventTypes.REDACTION)
+                        || event.getType().equals(EventTypes.REDACTION)
                         || (seal != null
                                 && !Contents.parseContent(room.getEvent(seal.getPosition())
                                                 .getBody())

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class RandomFaults {
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final List<Fault> enabledFaults = new ArrayList<>();
+    private final Set<SimulatedServer> durableServers = new HashSet<>();
     private final Map<SimulatedServer, SimulatedServer.Snapshot> snapshots = new HashMap<>();
 
     /** What ends each fault in force. The ends of cuts and outages may be put off. */
@@ -59,11 +61,18 @@ final class RandomFaults {
         return faultCount;
     }
 
+    /** Exempts {@code server} from restores and wipes. */
+    void keepDisk(SimulatedServer server) {
+        durableServers.add(server);
+    }
+
     void injectFault() {
         Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
         SimulatedServer server = chooseServer();
         SimulatedServer other = chooseServer();
-        if (!server.isRunning() || server.getProcess().isPaused()) {
+        if (!server.isRunning()
+                || server.getProcess().isPaused()
+                || (durableServers.contains(server) && (fault == Fault.RESTORE_DISK || fault == Fault.WIPE_DISK))) {
             return;
         }
         faultCount++;

@@ -20,7 +20,13 @@ final class RandomRun {
     private static final long SLOW_JOIN_MILLIS = 1_200_000;
 
     /** What a run did. {@code convergenceMillis} is the longest that it took to converge. */
-    record Summary(long stepCount, int eventCount, long faultCount, long simulatedMillis, long convergenceMillis) {}
+    record Summary(
+            long stepCount,
+            int eventCount,
+            long faultCount,
+            long simulatedMillis,
+            long convergenceMillis,
+            int evictedCount) {}
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -28,9 +34,16 @@ final class RandomRun {
     private final PeerChecker peerChecker;
     private final ConvergenceRule convergenceRule;
     private final ResourceChecker resourceChecker;
+    private final boolean evictsHistory;
     private long convergenceMillis;
 
     RandomRun(long seed) {
+        this(seed, false);
+    }
+
+    /** With {@code evictsHistory} the first room gets more messages, and the run has a {@link RandomEviction}. */
+    RandomRun(long seed, boolean evictsHistory) {
+        this.evictsHistory = evictsHistory;
         SplittableRandom seedRandom = new SplittableRandom(seed);
         simulation = new Simulation(seedRandom.nextLong(), drawServerCount(seedRandom));
         random = seedRandom;
@@ -56,6 +69,7 @@ final class RandomRun {
         RandomWorkload workload = new RandomWorkload(simulation, RandomTopology.configureServers(simulation));
         RandomFaults faults = new RandomFaults(simulation);
         RandomAttack attack = new RandomAttack(simulation);
+        RandomEviction eviction = evictsHistory ? new RandomEviction(simulation) : null;
 
         simulation.addFrameListener(peerChecker);
         simulation.addFrameListener(resourceChecker);
@@ -73,13 +87,20 @@ final class RandomRun {
         scheduleRandomly(random.nextInt(1, 14), durationMillis, faults::injectFault);
         scheduleRandomly(random.nextInt(4), durationMillis, this::checkRandomServer);
         attack.scheduleAttacks(firstRoomId, durationMillis);
+        if (eviction != null) {
+            faults.keepDisk(eviction.getReliableArchive());
+            scheduleRandomly(random.nextInt(4, 9), durationMillis / 2, workload::sendSegment);
+            scheduleRandomly(random.nextInt(10, 40), durationMillis, eviction::evictOnRandomServer);
+            scheduleRandomly(random.nextInt(3), durationMillis, eviction::damageRandomChunk);
+        }
         simulation.runFor(durationMillis);
 
         faults.freezeFaults();
         simulation.runFor(random.nextInt(20) == 0 ? random.nextInt(60_000, 400_000) : random.nextInt(5000));
         attack.setFloodedRoom(firstRoomId);
         simulation.runFor(FLOOD_LEAD_MILLIS);
-        if (faults.repairFaults(random.nextBoolean() ? 0.5 : 0) > 0) {
+        // P4 holds for evicted events only while an archive is reachable.
+        if (faults.repairFaults(random.nextBoolean() && eviction == null ? 0.5 : 0) > 0) {
             awaitConvergence(workload);
             faults.repairFaults(0);
         }
@@ -99,7 +120,8 @@ final class RandomRun {
                 simulation.checker.getEventCount(),
                 faults.getFaultCount(),
                 simulation.getNowMillis(),
-                convergenceMillis);
+                convergenceMillis,
+                eviction == null ? 0 : eviction.checkEvictedEvents());
     }
 
     private void scheduleRandomly(int count, int durationMillis, Runnable action) {

@@ -171,6 +171,20 @@ final class RandomWorkload {
                 });
     }
 
+    /** Sends about a segment of short messages from a random user to the first room. */
+    void sendSegment() {
+        SimulatedUser user = chooseElement(users);
+        RoomId roomId = roomIds.getFirst();
+        if (user.server().isRunning()) {
+            submitRequest(
+                    user,
+                    user.server(),
+                    roomId,
+                    "SEGMENT",
+                    () -> user.sendMessages(roomId, random.nextInt(100, 400), 10));
+        }
+    }
+
     List<SimulatedUser> getUsers() {
         return users;
     }

@@ -81,9 +81,9 @@ final class RemovalRule {
     IntStream findReopeningJoins() {
         return IntStream.range(0, room.getLength()).filter(position -> {
             StoredEvent event = room.getEvent(position);
-            String sender = event.getBody().sender();
-            if (!event.getBody().type().equals(EventTypes.MEMBER)
-                    || !sender.equals(event.getBody().stateKey())
+            String sender = event.getLocalBody().sender();
+            if (!event.getLocalBody().type().equals(EventTypes.MEMBER)
+                    || !sender.equals(event.getLocalBody().stateKey())
                     || !getServerName(sender).equals(holder.getName())) {
                 return false;
             }
@@ -110,9 +110,9 @@ final class RemovalRule {
                 .filter(position -> !past.get(position))
                 .mapToObj(room::getEvent)
                 .anyMatch(event -> event.getFrontierAfter() != event.getFrontierBefore()
-                        && event.getBody().type().equals(EventTypes.MEMBER)
-                        && event.getBody().sender().equals(sender)
-                        && sender.equals(event.getBody().stateKey())
+                        && event.getLocalBody().type().equals(EventTypes.MEMBER)
+                        && event.getLocalBody().sender().equals(sender)
+                        && sender.equals(event.getLocalBody().stateKey())
                         && room.getState(event.getFrontierAfter()).getMembership(sender) == Membership.LEAVE);
         return ignoresLeave
                 || Stream.iterate(
@@ -156,7 +156,7 @@ final class RemovalRule {
                             && IntStream.of(event.getFrontierBefore(), event.getFrontierAfter())
                                     .anyMatch(frontier -> room.getState(frontier)
                                                     .getMembership(
-                                                            event.getBody().sender())
+                                                            event.getLocalBody().sender())
                                             == Membership.JOIN);
                 });
     }
@@ -165,9 +165,9 @@ final class RemovalRule {
     IntStream findEndsOfJoins() {
         return IntStream.range(0, room.getLength()).filter(position -> {
             StoredEvent event = room.getEvent(position);
-            String userId = event.getBody().stateKey();
+            String userId = event.getLocalBody().stateKey();
             return userId != null
-                    && event.getBody().type().equals(EventTypes.MEMBER)
+                    && event.getLocalBody().type().equals(EventTypes.MEMBER)
                     && getServerName(userId).equals(removedServerName)
                     && room.getState(event.getFrontierBefore()).getMembership(userId) == Membership.JOIN
                     && room.getState(event.getFrontierAfter()).getMembership(userId) != Membership.JOIN;
@@ -230,10 +230,12 @@ final class RemovalRule {
         Set<EventId> coveredIds = new HashSet<>();
         for (int position = missing.length() - 1; position >= 0; position = missing.previousSetBit(position - 1)) {
             StoredEvent event = room.getEvent(position);
-            if (event.getSignature() == null && !coveredIds.contains(event.getId())) {
+            if (!event.hasSignature() && !coveredIds.contains(event.getId())) {
                 return false;
             }
-            coveredIds.add(room.rebuildEvent(event).previous());
+            if (event.getSequence() > 1) {
+                coveredIds.add(room.getEvent(event.getParentPositions()[0]).getId());
+            }
         }
         return true;
     }

@@ -20,6 +20,7 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
+import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.federation.compression.BatchingProtocol;
 import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.relay.TlsSession;
@@ -58,6 +59,7 @@ public final class ServerProcess implements TimeSource {
     private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
 
     private Protocol protocol;
+    private final Archives archives;
     private boolean stopped;
     private boolean paused;
     private int pauseCount;
@@ -84,6 +86,8 @@ public final class ServerProcess implements TimeSource {
         node.getRooms().setCoroutineFactory(ThreadCoroutine::new);
         views = new ViewRegistry(disk, node.getRooms());
         eraser = node.startEraser(views::getView, simulation.getErasureQuarantine());
+        archives =
+                node.startArchives(server.archiveSettings, () -> simulation.scheduleAction(0, () -> runTask(() -> {})));
         if (simulation.serverLogsEnabled) {
             node.getServerLog().setRecoveryKey(Identities.RECOVERY_KEY.getPublicKey());
             node.getServerLog().startReplication();
@@ -103,6 +107,10 @@ public final class ServerProcess implements TimeSource {
 
     public SimulatedServer getServer() {
         return server;
+    }
+
+    Archives getArchives() {
+        return archives;
     }
 
     public Node getNode() {

@@ -42,11 +42,15 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--frames", description = "With --seed, print every frame and the servers' debug log too.")
     private boolean printsFrames;
 
+    @Option(names = "--evictions", description = "Let servers evict history to a reliable and an unreliable archive.")
+    private boolean evictsHistory;
+
     private long passedCount;
     private long failedCount;
     private long stepCount;
     private long eventCount;
     private long faultCount;
+    private long evictedCount;
     private long simulatedMillis;
     private long maxConvergenceMillis;
 
@@ -57,16 +61,17 @@ public final class SimulateCommand implements Callable<Integer> {
             replaySeed(selection.seed);
         } else {
             SeedRange.parseRange(selection.range).runSeeds(threadCount, seed -> {
-                var _ = runSeed(seed, RandomRun::new);
+                var _ = runSeed(seed, _ -> new RandomRun(seed, evictsHistory));
             });
         }
         System.out.printf(
                 Locale.ROOT,
-                "%,d seeds passed, %,d failed; %,d steps, %,d events, %,d faults, %,d simulated seconds; slowest convergence %,d ms%n",
+                "%,d seeds passed, %,d failed; %,d steps, %,d events, %,d evicted, %,d faults, %,d simulated seconds; slowest convergence %,d ms%n",
                 passedCount,
                 failedCount,
                 stepCount,
                 eventCount,
+                evictedCount,
                 faultCount,
                 simulatedMillis / 1000,
                 maxConvergenceMillis);
@@ -74,7 +79,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private void replaySeed(long seed) {
-        RandomRun run = new RandomRun(seed);
+        RandomRun run = new RandomRun(seed, evictsHistory);
         Simulation simulation = run.getSimulation();
         simulation.setTraceOutput(System.out::println);
         if (printsFrames) {
@@ -103,13 +108,15 @@ public final class SimulateCommand implements Callable<Integer> {
         stepCount += summary.stepCount();
         eventCount += summary.eventCount();
         faultCount += summary.faultCount();
+        evictedCount += summary.evictedCount();
         simulatedMillis += summary.simulatedMillis();
         maxConvergenceMillis = Math.max(maxConvergenceMillis, summary.convergenceMillis());
     }
 
     private synchronized void recordFailure(long seed, Throwable failure) {
         failedCount++;
-        System.out.println("FAILED ./weft simulate --seed " + seed + ": " + failure);
+        System.out.println(
+                "FAILED ./weft simulate --seed " + seed + (evictsHistory ? " --evictions" : "") + ": " + failure);
     }
 
     private static void traceLogs(Simulation simulation, SimulatedServer server) {
@@ -117,7 +124,7 @@ public final class SimulateCommand implements Callable<Integer> {
         for (Room room : server.getNode().getRooms().getRooms()) {
             for (int position = 0; position < room.getLength(); position++) {
                 StoredEvent event = room.getEvent(position);
-                EventBody body = event.getBody();
+                EventBody body = event.getLocalBody();
                 simulation.writeTrace(() -> String.format(
                         Locale.ROOT,
                         "%s %.6s [%d] %.6s %s#%d cites %s%s %s %s",

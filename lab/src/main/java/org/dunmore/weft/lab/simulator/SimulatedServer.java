@@ -14,6 +14,7 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
+import org.dunmore.weft.federation.archive.ArchiveSettings;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class SimulatedServer {
     private @Nullable List<SimulatedServer> seeds;
     private String site = "";
     private boolean metered;
+    ArchiveSettings archiveSettings = ArchiveSettings.NONE;
     private boolean behindNat;
     private List<String> claimedAddresses = List.of();
     private List<String> deadAddresses = List.of();
@@ -87,6 +89,11 @@ public final class SimulatedServer {
     /** Lists addresses that no server has before this server's own, from the next start on. */
     public void setDeadAddresses(List<String> addresses) {
         deadAddresses = addresses;
+    }
+
+    /** Applies from the next start. */
+    public void setArchiveSettings(ArchiveSettings settings) {
+        archiveSettings = settings;
     }
 
     public void setMetered(boolean metered) {

@@ -19,6 +19,12 @@ class RandomRunTest {
                 .isZero();
     }
 
+    @Test
+    void keepsPromisesWithEvictions() {
+        assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "1-100", "--evictions", "--threads", "2"))
+                .isZero();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"MATRIX_12", "WEFT_1"})
     void keepsPromisesInRoomsOfEarlierVersions(RoomVersion version) {

@@ -69,6 +69,7 @@ public final class AdminApi {
         api.addAsyncRoute("POST", "/registration_tokens/delete", serverLog.awaitRows(accounts::deleteToken));
         DiskPurger purger = new DiskPurger(context);
         purger.startSchedule();
+        context.diskBudget().startEnforcing(purger);
         DiskForecast.startSampling(context);
         HealthSampler.startSampling(context);
         ErasureEndpoints erasures = new ErasureEndpoints(context, rooms, purger);

@@ -24,7 +24,8 @@ public record AdminContext(
         ClientApi clientApi,
         MediaApi mediaApi,
         HttpServer clientServer,
-        Eraser eraser) {
+        Eraser eraser,
+        DiskBudget diskBudget) {
     @Nullable
     Double estimateDiskDaysLeft() {
         return committer.isStorageAvailable()

@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.bundle.BundleImport;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.http.EvictedReads;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -58,7 +59,8 @@ final class BundleEndpoints {
     }
 
     Response streamExport(Request request) {
-        return Response.fromChunks("application/octet-stream", getTransfer(exports, request)::readChunk);
+        return Response.fromChunks(
+                "application/octet-stream", EvictedReads.retryChunks(getTransfer(exports, request)::readChunk));
     }
 
     Response finishExport(Request request) {

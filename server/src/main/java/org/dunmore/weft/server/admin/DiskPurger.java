@@ -50,9 +50,14 @@ final class DiskPurger {
 
     /** Completes when the eraser has handled the stored events, or after {@code timeoutMillis}. */
     CompletableFuture<Void> awaitEraser(int timeoutMillis) {
+        return awaitCondition(context.eraser()::isIdle, timeoutMillis);
+    }
+
+    /** Completes when {@code condition} holds, or after {@code timeoutMillis}. */
+    CompletableFuture<Void> awaitCondition(BooleanSupplier condition, int timeoutMillis) {
         int[] pollCount = {0};
         return repeatSlice(
-                () -> !context.eraser().isIdle() && pollCount[0]++ < timeoutMillis / POLL_MILLIS, POLL_MILLIS);
+                () -> !condition.getAsBoolean() && pollCount[0]++ < timeoutMillis / POLL_MILLIS, POLL_MILLIS);
     }
 
     /** Completes when no current value of the store holds erased content, and that is durable. */

@@ -15,6 +15,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.RedactionScan;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.federation.media.MediaService;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -79,6 +80,14 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
     /** Purges the disk, and lists the redacted events whose content stays because no origin has confirmed them. */
     CompletableFuture<Response> purgeDisk() {
         return purgeAndList(MAX_PURGE_COUNT)
+                .whenComplete((_, _) -> {
+                    if (context.diskBudget().getArchives().hasUnfinishedErasures()) {
+                        throw new MatrixException(
+                                503,
+                                "M_UNKNOWN",
+                                "the disk is purged, but still has the key of an erased text that was evicted; repeat the command when a server of storage.archives is reachable");
+                    }
+                })
                 .thenApply(unconfirmed -> Response.fromJson(Map.of(
                         "unconfirmed",
                         unconfirmed.stream().map(Target::describeTarget).toList(),
@@ -92,6 +101,7 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
     /** The list precedes the purge, because the files keep a text that is erased while the purge runs. */
     private CompletableFuture<Set<Target>> purgeAndList(int remainingCount) {
         return purger.awaitEraser(DiskPurger.ERASER_TIMEOUT_MILLIS)
+                .thenCompose(_ -> awaitEvictedErasures())
                 .thenCompose(_ -> listUnconfirmed())
                 .thenCompose(unconfirmed -> purger.purgeDisk()
                         .exceptionally(failure -> {
@@ -105,6 +115,12 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
                                 _ -> remainingCount > 1 && unconfirmed.stream().anyMatch(Target::isErased)
                                         ? purgeAndList(remainingCount - 1)
                                         : CompletableFuture.completedFuture(unconfirmed)));
+    }
+
+    /** The erasure of an evicted text is complete only once its chunk was fetched and its key deleted. */
+    private CompletableFuture<Void> awaitEvictedErasures() {
+        Archives archives = context.diskBudget().getArchives();
+        return purger.awaitCondition(() -> !archives.hasUnfinishedErasures(), DiskPurger.ERASER_TIMEOUT_MILLIS);
     }
 
     private CompletableFuture<Set<Target>> listUnconfirmed() {

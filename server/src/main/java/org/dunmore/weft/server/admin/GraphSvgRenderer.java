@@ -72,8 +72,8 @@ final class GraphSvgRenderer {
                 kind,
                 x,
                 y,
-                event.getBody().type(),
-                event.getBody().sender(),
+                event.getType(),
+                event.getSender(),
                 Html.formatTime(event.getTimestamp()),
                 event.getId());
     }

@@ -6,6 +6,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
+import org.dunmore.weft.server.http.EvictedReads;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -24,7 +25,8 @@ record RoomEndpoints(RoomRegistry rooms, byte[] rootCertificate) {
     }
 
     Response exportRoom(Request request) {
-        return Response.fromChunks("application/jsonl", new RoomExport(findRoom(request), rootCertificate));
+        return Response.fromChunks(
+                "application/jsonl", EvictedReads.retryChunks(new RoomExport(findRoom(request), rootCertificate)));
     }
 
     Room findRoom(Request request) {

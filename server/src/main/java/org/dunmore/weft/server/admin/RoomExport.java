@@ -35,9 +35,11 @@ final class RoomExport implements Response.ChunkSource {
     @Override
     public byte @Nullable [] readChunk() {
         StringBuilder chunk = new StringBuilder(CHUNK_BYTES + 1024);
-        while (chunk.length() < CHUNK_BYTES && lineIndex < 1 + originCount + eventCount) {
-            chunk.append(renderLine(lineIndex++)).append('\n');
+        int index = lineIndex;
+        while (chunk.length() < CHUNK_BYTES && index < 1 + originCount + eventCount) {
+            chunk.append(renderLine(index++)).append('\n');
         }
+        lineIndex = index;
         return chunk.isEmpty() ? null : chunk.toString().getBytes(UTF_8);
     }
 

@@ -49,6 +49,7 @@ public record ServerStatus(
         Map<String, String> otherWireFormats,
         RecoveryRow recovery,
         ServerLogReport serverLog,
+        DiskBudget.@Nullable Report storage,
         List<PeerRow> peers,
         List<RoomRow> rooms,
         List<ThrottleRow> throttles) {
@@ -109,6 +110,7 @@ public record ServerStatus(
                 new TreeMap<>(context.transport().otherWireFormats),
                 describeRecovery(node.getRecovery().getStatus()),
                 ServerLogReport.collectReport(context),
+                context.diskBudget().collectReport(),
                 peers.stream()
                         .map(peer -> describePeer(peer, sample, overviewRows.get(peer.name()), context))
                         .sorted(Comparator.comparing(PeerRow::name))

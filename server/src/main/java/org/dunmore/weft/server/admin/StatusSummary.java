@@ -30,6 +30,7 @@ final class StatusSummary {
         addDamageLines();
         addWireFormatLine();
         status.serverLog().listProblems().forEach(problem -> addLine("warning", "{}", problem));
+        requireNonNull(status.storage()).problems().forEach(problem -> addLine("warning", "{}", problem));
         addRoomVersionLines();
         if (!status.storageAvailable()) {
             addLine("bad", "The disk is full, so messages are refused.");

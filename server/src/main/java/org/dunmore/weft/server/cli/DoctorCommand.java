@@ -200,6 +200,9 @@ final class DoctorCommand implements Callable<Integer> {
     }
 
     private void checkDisk(ServerStatus status) {
+        if (status.storage() != null) {
+            status.storage().problems().forEach(problem -> printFinding(Level.WARNING, "disk budget", problem));
+        }
         Long mediaFreeBytes = status.mediaFreeBytes();
         if (mediaFreeBytes != null) {
             printFinding(

@@ -24,6 +24,7 @@ public record ServerConfig(
         Federation federation,
         Client client,
         MediaConfig media,
+        StorageConfig storage,
         Admin admin) {
 
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
@@ -51,6 +52,7 @@ public record ServerConfig(
                 Federation.read(root.getTable("federation")),
                 Client.read(root.getTable("client")),
                 MediaConfig.read(root.getTable("media")),
+                StorageConfig.read(root.getTable("storage")),
                 Admin.read(root.getTable("admin")));
         root.rejectUnknownSettings();
         return config;

@@ -150,6 +150,7 @@ public final class Router {
         if (request.getMethod().equals("GET") || request.getMethod().equals("HEAD")) {
             // No handler reads it, and a canceled long poll never finishes.
             request.setBody(new byte[0]);
+            return EvictedReads.retryRead(() -> interceptor.interceptRequest(request, route.handler));
         }
         int byteCount = request.getBody().length;
         if (byteCount <= ClientShare.GUARANTEED_REQUEST_BYTES) {

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.core.graph.ChunkReference;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
@@ -37,7 +38,7 @@ public final class DataVerifier {
             StoreRepair.repairOnce(store, identity);
             List<Room> rooms = new RoomRegistry(store, identity, System::currentTimeMillis).getRooms();
             for (Room room : rooms) {
-                verifyRoom(room, trustRoot);
+                verifyRoom(store, room, trustRoot);
                 new IndexVerifier(store, room).verifyIndexes();
             }
             return rooms.stream().mapToLong(Room::getLength).sum() + " events in " + rooms.size() + " rooms";
@@ -53,7 +54,7 @@ public final class DataVerifier {
         }
     }
 
-    private static void verifyRoom(Room room, TrustRoot trustRoot) {
+    private static void verifyRoom(KeyValueStore store, Room room, TrustRoot trustRoot) {
         for (Origin origin : room.getChains().getOrigins()) {
             ServerCertificate stored = origin.getCertificate();
             ServerCertificate verified = trustRoot.verifyCertificate(stored.encoded());
@@ -64,9 +65,17 @@ public final class DataVerifier {
         BitSet uncoveredPositions = new BitSet();
         for (int position = 0; position < room.getLength(); position++) {
             StoredEvent stored = room.getEvent(position);
-            verifyEvent(room, stored);
+            if (stored.isEvicted()) {
+                requireProperty(
+                        ChunkReference.findReference(store, room.getNumber(), position) != null,
+                        room,
+                        stored,
+                        "is evicted, but the key of its chunk is missing");
+            } else {
+                verifyEvent(room, stored);
+            }
             // Coverage passes from an event to its previous, so only the end of each chain needs its own signature.
-            uncoveredPositions.set(position, stored.getSignature() == null);
+            uncoveredPositions.set(position, !stored.hasSignature());
             if (stored.getSequence() > 1) {
                 uncoveredPositions.clear(stored.getParentPositions()[0]);
             }

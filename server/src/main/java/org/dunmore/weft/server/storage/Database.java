@@ -2,6 +2,7 @@ package org.dunmore.weft.server.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
@@ -294,6 +296,15 @@ public final class Database implements AutoCloseable {
     /** Returns the bytes that this process may still write to the file system of the data directory. */
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
+    }
+
+    /** Returns the size of the database's files and of their mirror, without checkpoints and attachments. */
+    public long measureFileBytes() {
+        return Stream.of(directory, directory.resolve(Mirror.DIRECTORY_NAME))
+                .flatMap(parent -> Stream.ofNullable(parent.toFile().listFiles(File::isFile)))
+                .flatMap(Arrays::stream)
+                .mapToLong(File::length)
+                .sum();
     }
 
     /** Returns the bytes that new data can take before messages are refused. That includes the mirror, which yields its space. */

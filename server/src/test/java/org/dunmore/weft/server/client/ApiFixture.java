@@ -131,7 +131,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 pushGateways,
                 null);
         ServerConfig config =
-                new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null);
+                new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null, null);
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
         gateway.replicatedStore =
                 new ReplicatedStore(store, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.common;
 
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.ServerContext;
@@ -8,6 +9,7 @@ import org.dunmore.weft.server.http.MatrixException;
 /** Errors that several endpoints share. */
 public final class ClientErrors {
     private static final long CATCH_UP_RETRY_MILLIS = 1000;
+    private static final long ARCHIVE_RETRY_MILLIS = 5000;
 
     private ClientErrors() {}
 
@@ -28,6 +30,12 @@ public final class ClientErrors {
     public static Throwable mapException(Throwable exception) {
         String message = String.valueOf(exception.getMessage());
         return switch (exception) {
+            case EvictedContentException _ ->
+                new MatrixException(
+                        503,
+                        "ORG.DUNMORE.WEFT_ARCHIVE_UNREACHABLE",
+                        "this part of the history is on an archive server, which has not delivered it; retry later",
+                        ARCHIVE_RETRY_MILLIS);
             case UnauthorizedException _ -> MatrixException.createForbiddenError(message);
             case RemoteFailureException failure ->
                 switch (failure.getReason()) {

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.http.FairScheduler;
 import org.dunmore.weft.server.http.MatrixException;
@@ -97,7 +98,7 @@ public final class WorkQueue {
                     } else {
                         bulkTasks.prependTask(userId, this);
                     }
-                } catch (MatrixException e) {
+                } catch (MatrixException | EvictedContentException e) {
                     future.completeExceptionally(e);
                 } catch (RuntimeException | LinkageError | StackOverflowError e) {
                     failureHandler.accept(e);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.HistoryOrder;
@@ -87,7 +88,12 @@ public final class HistoryScan {
         long startCpuNanos = THREADS.getCurrentThreadCpuTime();
         boolean complete = false;
         while (!complete && THREADS.getCurrentThreadCpuTime() - startCpuNanos < MAX_TASK_CPU_NANOS) {
-            complete = readSlice(reader);
+            try {
+                complete = readSlice(reader);
+            } catch (EvictedContentException _) {
+                // A sync does not wait for an archive. The client pages on from the cursor.
+                return;
+            }
         }
     }
 

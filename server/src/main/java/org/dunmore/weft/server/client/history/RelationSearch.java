@@ -87,10 +87,8 @@ interface RelationSearch {
             return relation != null
                     && (relationType == null || relationType.equals(relation.type()))
                     && (eventType == null
-                            || eventType.equals(reader.getRoom()
-                                    .getEvent(position)
-                                    .getBody()
-                                    .type()));
+                            || eventType.equals(
+                                    reader.getRoom().getEvent(position).getType()));
         }
     }
 

@@ -26,7 +26,7 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
         StoredEvent event = view.getRoom().getEvent(position);
         ShownEvent shown =
                 event.isAccepted() && !event.isMerge() ? view.showEvent(position, view.createDependencies()) : null;
-        return shown == null || shown.redaction() != null ? null : fromEvent(view.getRoom(), event, shown.body());
+        return shown == null || shown.redaction() != null ? null : fromEvent(view.getRoom(), event, shown.localBody());
     }
 
     public static PushEvent fromInvite(EventBody body) {

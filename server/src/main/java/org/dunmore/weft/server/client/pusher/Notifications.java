@@ -103,7 +103,7 @@ record Notifications(ServerContext context, TimelineServices timeline) {
     }
 
     private boolean isRead(String userId, Room room, int position) {
-        Relation relation = Relation.fromBody(room.getEvent(position).getBody());
+        Relation relation = Relation.fromBody(room.getEvent(position).getLocalBody());
         int rootPosition = relation != null && relation.type().equals(Relation.THREAD)
                 ? room.findPosition(relation.parentId())
                 : -1;

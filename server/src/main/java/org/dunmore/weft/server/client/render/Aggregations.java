@@ -59,7 +59,7 @@ public final class Aggregations {
     /** Returns the relation of the event at {@code position}, or null unless {@code reader} sees that content. */
     public static @Nullable Relation findShownRelation(RoomReader reader, int position) {
         return isReadable(reader, position)
-                ? Relation.fromBody(reader.getRoom().getEvent(position).getBody())
+                ? Relation.fromBody(reader.getRoom().getEvent(position).getLocalBody())
                 : null;
     }
 

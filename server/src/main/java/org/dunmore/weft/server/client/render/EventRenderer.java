@@ -111,13 +111,13 @@ public final class EventRenderer {
     public static RenderedEvent renderRetraction(StoredEvent target, StoredEvent cause) {
         byte[] content =
                 Json.MAPPER.writeValueAsBytes(Map.of("redacts", target.getId().toString()));
-        EventBody body = new EventBody(cause.getBody().sender(), EventTypes.REDACTION, null, content);
+        EventBody body = new EventBody(cause.getSender(), EventTypes.REDACTION, null, content);
         return renderSynthetic(target.getId().toString() + cause.getId(), cause.getTimestamp(), body);
     }
 
     /** Renders the state event that tells a client that state resolution removed the key of {@code removed}. */
     public static RenderedEvent renderRemoval(StoredEvent removed) {
-        EventBody body = removed.getBody();
+        EventBody body = removed.getLocalBody();
         return body.type().equals(EventTypes.MEMBER)
                 ? renderLeave(requireNonNull(body.stateKey()), removed.getId().toString(), removed.getTimestamp())
                 : renderSynthetic(

@@ -57,9 +57,7 @@ public record RoomReader(TimelineServices services, Viewer viewer, RoomView view
             return event.json().length;
         }
         StoredEvent stored = getRoom().getEvent(position);
-        return stored.isAccepted() && !stored.isMerge() && access.canSee(position)
-                ? stored.getPackedBody().textLength()
-                : 0;
+        return stored.isAccepted() && !stored.isMerge() && access.canSee(position) ? stored.getTextLength() : 0;
     }
 
     /** Returns the position of {@code event}, or that of its decline, which replaces it for clients. */

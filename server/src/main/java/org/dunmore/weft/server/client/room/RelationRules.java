@@ -21,15 +21,15 @@ final class RelationRules {
         StoredEvent parent = view.getRoom().getEvent(parentPosition);
         if (relation.type().equals(Relation.THREAD)
                 && view.isShownInFull(parentPosition)
-                && Relation.fromBody(parent.getBody()) != null) {
+                && Relation.fromBody(parent.getLocalBody()) != null) {
             throw new MatrixException(400, "M_UNKNOWN", "an event with a rel_type cannot be the root of a thread");
         }
         if (relation.type().equals(Relation.ANNOTATION)
                 && view.getOrder()
                         .getRelations()
                         .streamRecentChildren(parent, Relation.ANNOTATION, sender)
-                        .anyMatch(child -> child.getBody().type().equals(type)
-                                && getKey(Contents.parseContent(child.getBody()))
+                        .anyMatch(child -> child.getLocalBody().type().equals(type)
+                                && getKey(Contents.parseContent(child.getLocalBody()))
                                         .equals(getKey(content))
                                 && view.isShownInFull(child.getPosition()))) {
             throw new MatrixException(

@@ -110,7 +110,7 @@ public final class SendEndpoints {
         Room room = rooms.getJoinedRoom(roomId, userId);
         PowerLevels levels = room.getCurrentState().getPowerLevels();
         StoredEvent target = RoomAccess.getEvent(room, targetId);
-        if (!target.getBody().sender().equals(userId) && levels.getUserLevel(userId) < levels.getRedactLevel()) {
+        if (!target.getSender().equals(userId) && levels.getUserLevel(userId) < levels.getRedactLevel()) {
             // A 403 would confirm the ID of a hidden event.
             var _ = RoomAccess.getVisibleEvent(views.apply(room), userId, targetId);
             throw MatrixException.createForbiddenError("the sender's power level is below the redact level");

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * (journal/transaction-ids.md).
  */
 public final class Transactions {
+    static final String CREATION_ENDPOINT = "createRoom";
+
     private final KeyValueStore store;
 
     private final RecoveryGate recovery;
@@ -90,7 +92,7 @@ public final class Transactions {
 
     /** The room number is unknown to a repeated request, so it is 0. No send has this endpoint. */
     private static byte[] createCreationKey(Session session, String transactionId) {
-        return createKey(0, new Transaction(session, "createRoom", transactionId));
+        return createKey(0, new Transaction(session, CREATION_ENDPOINT, transactionId));
     }
 
     private static byte[] createKey(int roomNumber, Transaction transaction) {

@@ -70,11 +70,13 @@ public final class MessageScan {
                 }
                 continue;
             }
-            StoredEvent event = room.getEvent(--endPosition);
+            StoredEvent event = room.getEvent(endPosition - 1);
+            // The position advances only after the read, which is repeated if it meets evicted history.
             boolean candidate = isCandidate(event);
-            if (candidate && matchesBody(event.getBody()) && visibility.test(endPosition)) {
-                addMatch(new SearchHit(event.getTimestamp(), room.getNumber(), endPosition));
+            if (candidate && matchesBody(event.getBody()) && visibility.test(event.getPosition())) {
+                addMatch(new SearchHit(event.getTimestamp(), room.getNumber(), event.getPosition()));
             }
+            endPosition--;
             if ((candidate || endPosition % ROWS_PER_CLOCK_READ == 0) && System.nanoTime() - deadlineNanos > 0) {
                 return;
             }
@@ -93,7 +95,8 @@ public final class MessageScan {
     }
 
     private boolean isCandidate(StoredEvent event) {
-        if (matchCount >= MAX_COUNTED_MATCHES && !mayBeOnPage(event.getTimestamp())) {
+        if ((matchCount >= MAX_COUNTED_MATCHES && !mayBeOnPage(event.getTimestamp()))
+                || (event.isEvicted() && !PROPERTIES_BY_TYPE.containsKey(event.getType()))) {
             return false;
         }
         PackedBody body = event.getPackedBody();

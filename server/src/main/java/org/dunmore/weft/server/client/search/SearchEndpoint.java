@@ -12,6 +12,7 @@ import org.dunmore.weft.server.client.render.EventFilter;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.render.Viewer;
+import org.dunmore.weft.server.http.EvictedReads;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -35,6 +36,12 @@ public record SearchEndpoint(TimelineServices services, BlockFilters filters) {
                 criteria.properties(),
                 criteria.getLimit(),
                 token == null || token.isEmpty() ? null : SearchHit.parseToken(token));
+        return EvictedReads.retryRead(() -> continueSearch(request, viewer, criteria, scan));
+    }
+
+    /** After a fetch of evicted history {@code scan} resumes, and the response starts over. */
+    private CompletableFuture<Response> continueSearch(
+            Request request, Viewer viewer, SearchCriteria criteria, MessageScan scan) {
         SearchResponse response = new SearchResponse(services, viewer, criteria, scan);
         CompletableFuture<Response> future = services.workQueue().runSlices(viewer.userId(), () -> {
             Room room = scan.findCurrentRoom();

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
@@ -89,7 +90,13 @@ final class ChunkCache {
 
             @Override
             public void run() {
-                WholeChunk chunk = findChunk(view, coding, position);
+                WholeChunk chunk;
+                try {
+                    chunk = findChunk(view, coding, position);
+                } catch (EvictedContentException _) {
+                    // The fetch has started, which is as good as a prefetch.
+                    return;
+                }
                 if (chunk != null) {
                     position += RenderCache.CHUNK_LENGTH;
                     inputBytes += chunk.json().inputLength();

@@ -437,7 +437,9 @@ final class RoomUpdate {
                     addRetraction(retraction);
                 }
             } else if (since.hasPassedLiftedEvent(retraction) && reader.access().canSee(position)) {
-                if (retraction.kind() == Retractions.Kind.DELIVERY && addsLiftedEvents) {
+                if (retraction.kind() == Retractions.Kind.DELIVERY
+                        && addsLiftedEvents
+                        && !room.getEvent(position).isEvicted()) {
                     usedBytes += addLiftedEvent(position);
                 } else {
                     // A client ignores an event whose ID it knows, so only a new timeline undoes a redaction.

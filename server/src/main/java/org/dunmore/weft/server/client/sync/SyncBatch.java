@@ -11,6 +11,7 @@ import java.util.Set;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
@@ -127,7 +128,7 @@ final class SyncBatch {
                 plannedRooms.forEach(this::deferRoom);
                 plannedRooms.clear();
             } else if (uncountedUpdate == null) {
-                readRoom(plannedRooms.remove());
+                readRoomOrAwaitFetch(plannedRooms.remove());
             }
             if (uncountedUpdate != null && uncountedUpdate.countUnreadSlice(user, deadlineNanos)) {
                 uncountedUpdate = null;
@@ -217,6 +218,16 @@ final class SyncBatch {
             keepRoomPending(planned);
         } else {
             plannedRooms.add(planned);
+        }
+    }
+
+    /** A backlog that reaches into evicted history delays only its own room. */
+    private void readRoomOrAwaitFetch(PlannedRoom planned) {
+        try {
+            readRoom(planned);
+        } catch (EvictedContentException e) {
+            keepRoomPending(planned);
+            e.runAfterFetch(user::scheduleWake);
         }
     }
 

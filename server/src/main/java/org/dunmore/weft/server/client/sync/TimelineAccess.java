@@ -64,7 +64,7 @@ public final class TimelineAccess {
                     && event.getSender().equals(reader.viewer().userId())
                     && event.getType().equals(EventTypes.MESSAGE)
                     && !messages.keepsUnread(event)
-                    && messages.findThreadRoot(event, event.getBody()) == ReadMarker.MAIN_TIMELINE) {
+                    && messages.findThreadRoot(event, event.getLocalBody()) == ReadMarker.MAIN_TIMELINE) {
                 return position;
             }
         }

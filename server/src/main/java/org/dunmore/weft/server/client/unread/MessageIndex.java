@@ -139,7 +139,7 @@ public final class MessageIndex {
 
     public void handleRedaction(StoredEvent redaction) {
         invalidatePositions(
-                IntStream.of(findTargetPosition(redaction.getBody())).filter(position -> position >= 0));
+                IntStream.of(findTargetPosition(redaction.getLocalBody())).filter(position -> position >= 0));
     }
 
     /** Stores the thread of a local user's message and its flag {@code keeps_unread}, which erasure removes from its content. */
@@ -157,7 +157,7 @@ public final class MessageIndex {
     /** Returns whether a local user's message marks nothing as read. That includes one that arrived without its content. */
     public boolean keepsUnread(StoredEvent event) {
         if (event.getErasure() == null) {
-            return UnreadCount.keepsUnread(event.getBody());
+            return UnreadCount.keepsUnread(event.getLocalBody());
         }
         // Data format 5 or earlier stored no flag, and no record for a message of the main timeline.
         byte[] stored = store.get(createErasedRootKey(event.getPosition()));
@@ -194,7 +194,7 @@ public final class MessageIndex {
             block.messages.set(block.length);
             return 0;
         }
-        EventBody body = event.getBody();
+        EventBody body = event.getLocalBody();
         int targetPosition = event.isState() ? -1 : findTargetPosition(body);
         if (block.sealHash == 0
                 && !event.isState()
@@ -275,7 +275,7 @@ public final class MessageIndex {
         return isMessageType(event.getType())
                 || event.getType().equals(EventTypes.REDACTION)
                 || rules.selectForRoom(room.getId())
-                                .evaluateRules(PushEvent.fromEvent(room, event, event.getBody()), userId)
+                                .evaluateRules(PushEvent.fromEvent(room, event, event.getLocalBody()), userId)
                                 .outcome()
                         != PushRules.Outcome.NONE;
     }
@@ -289,7 +289,7 @@ public final class MessageIndex {
         int rootPosition = findThreadRoot(
                 parentPosition < 0
                         ? relation
-                        : Relation.fromBody(room.getEvent(parentPosition).getBody()));
+                        : Relation.fromBody(room.getEvent(parentPosition).getLocalBody()));
         return rootPosition == NO_MESSAGE ? ReadMarker.MAIN_TIMELINE : rootPosition;
     }
 

@@ -29,7 +29,7 @@ public final class MessageReaders {
     }
 
     public Readers findReaders(StoredEvent event) {
-        ObjectNode content = Json.parseObject(event.getBody().content());
+        ObjectNode content = Json.parseObject(event.getLocalBody().content());
         boolean isInThread = content != null
                 && content.path("m.relates_to").path("rel_type").stringValue("").equals("m.thread");
         Predicate<ReadPrefix> coversEvent = prefix -> prefix.coversEvent(event.getPosition(), isInThread);

@@ -1,0 +1,147 @@
+package org.dunmore.weft.federation.archive;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.HistoryChunk;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.ArchiveMessage;
+import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
+import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
+import org.dunmore.weft.federation.wire.Message;
+
+/** Stores the chunks of the servers that the operator has named, and serves contents to a room's members. */
+final class ArchiveHost {
+    private static final int LOOKUP_COST = 100;
+    private static final int BYTES_PER_COST = 256;
+
+    /** The store's bytes for a chunk beyond its ciphertext. */
+    private static final int ROW_OVERHEAD_BYTES = 128;
+
+    private final NodeContext context;
+    private final ArchiveSettings settings;
+    private final BooleanSupplier storageAvailable;
+
+    ArchiveHost(NodeContext context, ArchiveSettings settings, BooleanSupplier storageAvailable) {
+        this.context = context;
+        this.settings = settings;
+        this.storageAvailable = storageAvailable;
+    }
+
+    /** Answers {@code request}, and returns the cost. */
+    long handleRequest(Connection connection, Message.Archive request) {
+        String ownerName = connection.getPeer().getName();
+        Result result = computeResult(ownerName, request.body());
+        long cost = result.payload().length / BYTES_PER_COST
+                + (long) LOOKUP_COST
+                        * switch (request.body()) {
+                            case ArchiveMessage.CheckChunks check ->
+                                check.names().size();
+                            case ArchiveMessage.FetchContents fetch ->
+                                fetch.eventIds().size();
+                            default -> 1;
+                        };
+        if (settings.clientNames().contains(ownerName)) {
+            connection.grantAllowance(cost);
+            connection.grantResponseAllowance(result.payload().length);
+        }
+        connection.markUsed();
+        Runnable responder = () -> connection.sendMessage(new Message.Archive(request.requestId(), result));
+        if (request.body() instanceof ArchiveMessage.StoreChunk && result.outcome() == Outcome.OK) {
+            context.scheduler().runAfterSync(responder);
+        } else {
+            responder.run();
+        }
+        return cost;
+    }
+
+    Map<String, Long> getBytesByOwner() {
+        Map<String, Long> bytesByOwner = new TreeMap<>();
+        context.store().scanPrefix(Table.HOSTED_CHUNK_TOTALS.createKey(), (key, value) -> {
+            bytesByOwner.put(new ByteReader(key, 1, key.length).readTrustedString(), ByteReader.getLong(value, 0));
+            return true;
+        });
+        return bytesByOwner;
+    }
+
+    /** A former client may still read its chunks. */
+    private Result computeResult(String ownerName, ArchiveMessage request) {
+        return switch (request) {
+            case ArchiveMessage.StoreChunk chunk -> new Result(storeChunk(ownerName, chunk));
+            case ArchiveMessage.FetchChunk fetch -> {
+                byte[] ciphertext = context.store().get(createChunkKey(ownerName, fetch.name()));
+                yield ciphertext == null ? new Result(Outcome.MISSING) : new Result(Outcome.OK, ciphertext);
+            }
+            case ArchiveMessage.CheckChunks check -> {
+                ByteWriter flags = new ByteWriter();
+                check.names()
+                        .forEach(name ->
+                                flags.writeBoolean(context.store().get(createChunkKey(ownerName, name)) != null));
+                yield new Result(Outcome.OK, flags.toByteArray());
+            }
+            case ArchiveMessage.FetchContents fetch -> readContents(ownerName, fetch);
+            case Result _ -> throw new IllegalArgumentException("request is a result");
+        };
+    }
+
+    private Outcome storeChunk(String ownerName, ArchiveMessage.StoreChunk chunk) {
+        if (!settings.clientNames().contains(ownerName)) {
+            return Outcome.FORBIDDEN;
+        }
+        KeyValueStore store = context.store();
+        byte[] chunkKey = createChunkKey(ownerName, chunk.name());
+        byte[] totalKey =
+                Table.HOSTED_CHUNK_TOTALS.startKey().writeString(ownerName).toByteArray();
+        byte[] replaced = store.get(chunkKey);
+        byte[] storedTotal = store.get(totalKey);
+        long totalBytes = (storedTotal == null ? 0 : ByteReader.getLong(storedTotal, 0))
+                + chunk.ciphertext().length
+                + (replaced == null ? ROW_OVERHEAD_BYTES : -replaced.length);
+        if (totalBytes > settings.quotaBytes() || !storageAvailable.getAsBoolean()) {
+            return Outcome.FULL;
+        }
+        store.put(chunkKey, chunk.ciphertext());
+        store.put(totalKey, new ByteWriter().writeLong(totalBytes).toByteArray());
+        return Outcome.OK;
+    }
+
+    private Result readContents(String serverName, ArchiveMessage.FetchContents fetch) {
+        Room room = context.rooms().findRoom(fetch.roomId());
+        // A server that has left does not learn of a ban.
+        if (room == null
+                || !room.getServers().isJoined(serverName)
+                || !room.getServers().isJoined(context.getServerName())
+                || room.isWithheldFrom(serverName)) {
+            return new Result(Outcome.FORBIDDEN);
+        }
+        ByteWriter contents = new ByteWriter();
+        for (EventId eventId : fetch.eventIds()) {
+            int position = room.findPosition(eventId);
+            StoredEvent event = position < 0 ? null : room.getEvent(position);
+            byte[] content = event == null || event.isEvicted()
+                    ? new byte[0]
+                    : event.getBody().content();
+            if (contents.size() + Integer.BYTES + content.length > HistoryChunk.MAX_BYTES) {
+                break;
+            }
+            contents.writeSizedBytes(content);
+        }
+        return new Result(Outcome.OK, contents.toByteArray());
+    }
+
+    private static byte[] createChunkKey(String ownerName, byte[] chunkName) {
+        return Table.HOSTED_CHUNKS
+                .startKey()
+                .writeString(ownerName)
+                .writeBytes(chunkName)
+                .toByteArray();
+    }
+}

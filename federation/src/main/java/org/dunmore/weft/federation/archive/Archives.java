@@ -1,0 +1,92 @@
+package org.dunmore.weft.federation.archive;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.federation.gateway.HolderCounter;
+import org.dunmore.weft.federation.peer.Connection;
+import org.dunmore.weft.federation.peer.PeerManager;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.dunmore.weft.federation.wire.ArchiveMessage;
+import org.dunmore.weft.federation.wire.Message;
+
+/** Moves old history to archive servers and back, and is such an archive for others (docs/disk-space.md). */
+public final class Archives {
+    /** Exceeds the backlog at which a sync skips ahead, so that such a client never waits for an archive. */
+    private static final int RESIDENT_EVENT_COUNT = 1024;
+
+    private final NodeContext context;
+    private final PeerManager peers;
+    private final HolderCounter holders;
+    private final Runnable pollRequester;
+    private final Map<String, ArchiveChannel> channelsByName = new HashMap<>();
+    private final List<ArchiveChannel> archives;
+    private final ArchiveHost host;
+    private final ArchiveAuditor auditor;
+    private final StubRestorer restorer;
+
+    /** {@code pollRequester} makes the driver poll soon. A client's read can start a fetch outside of any poll. */
+    public Archives(
+            NodeContext context,
+            PeerManager peers,
+            HolderCounter holders,
+            ArchiveSettings settings,
+            Runnable pollRequester) {
+        this.context = context;
+        this.peers = peers;
+        this.holders = holders;
+        this.pollRequester = pollRequester;
+        archives = settings.archiveNames().stream().map(this::getChannel).toList();
+        host = new ArchiveHost(context, settings, peers::isStorageAvailable);
+        auditor = new ArchiveAuditor(context, archives);
+        restorer = new StubRestorer(context);
+        context.rooms()
+                .getFetchedChunks()
+                .setFetcher(new ChunkFetcher(context, peers, archives, this::getChannel, auditor, pollRequester));
+    }
+
+    /** Evicts the oldest history, until its chunks have {@code targetBytes}. Call it again only after it has completed. */
+    public CompletableFuture<EvictionReport> evictHistory(long targetBytes) {
+        return evictHistory(targetBytes, RESIDENT_EVENT_COUNT);
+    }
+
+    /** Keeps the last {@code residentCount} events of each room. */
+    public CompletableFuture<EvictionReport> evictHistory(long targetBytes, int residentCount) {
+        pollRequester.run();
+        return archives.isEmpty()
+                ? CompletableFuture.completedFuture(new EvictionReport(0, "storage.archives names no server"))
+                : new EvictionRound(context, holders, archives, targetBytes).startRound(residentCount);
+    }
+
+    /** Returns whether the key of a chunk with an erased content is still stored. */
+    public boolean hasUnfinishedErasures() {
+        return !restorer.isIdle();
+    }
+
+    /** See {@link ArchiveAuditor#getMissingCounts}. */
+    public Map<String, Integer> getMissingChunkCounts() {
+        return auditor.getMissingCounts();
+    }
+
+    public Map<String, Long> getHostedBytesByOwner() {
+        return host.getBytesByOwner();
+    }
+
+    /** Returns the cost. */
+    public long handleMessage(Connection connection, Message.Archive message) {
+        if (!(message.body() instanceof ArchiveMessage.Result result)) {
+            return host.handleRequest(connection, message);
+        }
+        ArchiveChannel channel = channelsByName.get(connection.getPeer().getName());
+        if (channel != null) {
+            channel.handleResult(message.requestId(), result);
+        }
+        return 0;
+    }
+
+    private ArchiveChannel getChannel(String serverName) {
+        return channelsByName.computeIfAbsent(
+                serverName, _ -> new ArchiveChannel(context.scheduler(), peers, serverName));
+    }
+}

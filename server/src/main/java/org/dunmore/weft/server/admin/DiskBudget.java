@@ -1,0 +1,151 @@
+package org.dunmore.weft.server.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.dunmore.weft.federation.archive.Archives;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.room.TransactionSweep;
+import org.dunmore.weft.server.storage.Database;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the database within {@code storage.budget_mib}: it evicts the oldest history, and purges the files. Use it on the event loop only. */
+public final class DiskBudget {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
+
+    /** The default budget is this share of the database and the free space together. Files and backups need the rest. */
+    private static final double DEFAULT_DISK_SHARE = 0.75;
+
+    // Eviction starts at the first share of the budget, and aims at the second.
+    private static final double START_SHARE = 0.85;
+    private static final double TARGET_SHARE = 0.65;
+
+    /** An evicted byte was in a row and mostly in a pack, and each of those in the mirror too. */
+    private static final int FREED_BYTES_PER_EVICTED_BYTE = 3;
+
+    /** A purge rewrites the whole database, so it waits until it frees the size of that divided by this. */
+    private static final int MAX_WRITE_AMPLIFICATION = 16;
+
+    private static final int CHECK_INTERVAL_SECONDS = 2;
+    private static final int RETRY_INTERVAL_SECONDS = 10;
+
+    private final ServerContext context;
+    private final Database database;
+    private final Archives archives;
+    private long unpurgedBytes;
+    private String obstacle = "";
+
+    /** The field {@code storage} of the status. docs/admin-api.md defines it. */
+    public record Report(
+            long budgetBytes,
+            long usedBytes,
+            List<String> archives,
+            long evictedEvents,
+            Map<String, Long> hostedBytes,
+            List<String> problems) {}
+
+    public DiskBudget(ServerContext context, Database database, Archives archives) {
+        this.context = context;
+        this.database = database;
+        this.archives = archives;
+    }
+
+    Archives getArchives() {
+        return archives;
+    }
+
+    void startEnforcing(DiskPurger purger) {
+        if (!getArchiveNames().isEmpty()) {
+            scheduleCheck(purger);
+        }
+    }
+
+    Report collectReport() {
+        long usedBytes = database.measureFileBytes();
+        long budgetBytes = computeBudgetBytes(usedBytes);
+        long evictedCount = context.rooms().getRooms().stream()
+                .mapToLong(room -> room.getEvictedHistory().findEndPosition())
+                .sum();
+        List<String> problems = new ArrayList<>();
+        if (getArchiveNames().isEmpty() ? usedBytes > budgetBytes : !obstacle.isEmpty()) {
+            problems.add("The database takes %d MiB of its budget of %d MiB, and %s."
+                    .formatted(
+                            usedBytes >> 20,
+                            budgetBytes >> 20,
+                            getArchiveNames().isEmpty()
+                                    ? "nothing is evicted, because storage.archives names no server"
+                                    : obstacle));
+        }
+        if (getArchiveNames().isEmpty() && evictedCount > 0) {
+            problems.add("History is evicted, but storage.archives names no server. Name its archive again.");
+        }
+        archives.getMissingChunkCounts()
+                .forEach((name, count) -> problems.add(
+                        "The archive %s has lost %d chunks of evicted history. Restore it from a backup, unless another archive holds them."
+                                .formatted(name, count)));
+        return new Report(
+                budgetBytes, usedBytes, getArchiveNames(), evictedCount, archives.getHostedBytesByOwner(), problems);
+    }
+
+    private List<String> getArchiveNames() {
+        return context.config().storage().archives().archiveNames();
+    }
+
+    private long computeBudgetBytes(long usedBytes) {
+        long configuredBytes = context.config().storage().budgetBytes();
+        return configuredBytes > 0
+                ? configuredBytes
+                : (long) (DEFAULT_DISK_SHARE * (usedBytes + database.getFreeBytes()));
+    }
+
+    private void scheduleCheck(DiskPurger purger) {
+        var _ = context.eventLoop()
+                .schedule(
+                        () -> {
+                            var _ = CompletableFuture.completedFuture(purger)
+                                    .thenCompose(this::enforceBudget)
+                                    .whenComplete((_, failure) -> {
+                                        if (failure != null) {
+                                            setObstacle("freeing space has failed: "
+                                                    + requireNonNull(failure.getCause())
+                                                            .getMessage());
+                                        }
+                                        scheduleCheck(purger);
+                                    });
+                        },
+                        obstacle.isEmpty() ? CHECK_INTERVAL_SECONDS : RETRY_INTERVAL_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    private CompletableFuture<Void> enforceBudget(DiskPurger purger) {
+        long usedBytes = database.measureFileBytes();
+        long budgetBytes = computeBudgetBytes(usedBytes);
+        if (usedBytes < (long) (START_SHARE * budgetBytes)) {
+            setObstacle("");
+            return CompletableFuture.completedFuture(null);
+        }
+        return archives.evictHistory((usedBytes - (long) (TARGET_SHARE * budgetBytes)) / FREED_BYTES_PER_EVICTED_BYTE)
+                .thenCompose(report -> {
+                    setObstacle(report.obstacle());
+                    unpurgedBytes += FREED_BYTES_PER_EVICTED_BYTE * report.evictedBytes();
+                    if (unpurgedBytes < usedBytes / MAX_WRITE_AMPLIFICATION) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    return purger.repeatSlice(new TransactionSweep(context)::sweepSlice, 1)
+                            .thenCompose(_ -> purger.purgeDisk())
+                            .thenRun(() -> unpurgedBytes = 0);
+                });
+    }
+
+    private void setObstacle(String text) {
+        if (!text.isEmpty() && !text.equals(obstacle)) {
+            LOG.warn("the database is near or over storage.budget_mib, and {}", text);
+        }
+        obstacle = text;
+    }
+}

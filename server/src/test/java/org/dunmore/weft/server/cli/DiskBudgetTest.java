@@ -1,0 +1,180 @@
+package org.dunmore.weft.server.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.dunmore.weft.server.config.HostAndPort;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** North is always over its budget. South is a member of the room, and the archive hq is not. */
+class DiskBudgetTest extends FederationFixture {
+    private static final int MESSAGE_COUNT = 1700;
+    private static final String NORTH_SETTINGS = "budget_mib = 1\narchives = [\"hq\"]";
+
+    private final List<String> texts = new ArrayList<>();
+    private JsonClient bob;
+    private String firstId;
+    private String earlyToken;
+
+    @BeforeEach
+    void evictHistory() throws Exception {
+        bob = addSouth();
+        configureStorage("south", "");
+        federation.addServer("hq");
+        configureStorage("hq", "archive_clients = [\"north\"]");
+        earlyToken = alice.get("/sync").path("next_batch").asString();
+        firstId = sendText("first-secret-text");
+        Random random = new Random(1);
+        while (texts.size() < MESSAGE_COUNT) {
+            byte[] bytes = new byte[texts.size() % 10 == 0 ? 6000 : 60];
+            random.nextBytes(bytes);
+            sendText("text " + Base64.getEncoder().encodeToString(bytes));
+        }
+        awaitEqualRooms();
+        configureStorage("north", NORTH_SETTINGS);
+        waitUntil(() -> getStorageStatus().path("evicted_events").asInt() == 512);
+    }
+
+    @Test
+    void everyReaderGetsEvictedHistory() throws Exception {
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
+        restartNorth();
+        assertThat(alice.get("/rooms/" + roomId + "/context/" + firstId)
+                        .at("/event/content/body")
+                        .asString())
+                .isEqualTo(texts.getFirst());
+        restartNorth();
+        assertThat(alice.post(
+                                "/search",
+                                Map.of("search_categories", Map.of("room_events", Map.of("search_term", "secret"))))
+                        .findValuesAsString("event_id"))
+                .contains(firstId);
+        restartNorth();
+        List<String> syncedTexts = new ArrayList<>();
+        for (String token = earlyToken; syncedTexts.size() < texts.size(); ) {
+            JsonNode response = alice.get("/sync?timeout=20000&since=" + token);
+            assertThat(response.findValuesAsString("body")).isNotEmpty();
+            syncedTexts.addAll(response.findValuesAsString("body"));
+            token = response.path("next_batch").asString();
+        }
+        assertThat(syncedTexts).isEqualTo(texts);
+
+        federation.stopServer("south");
+        restartNorth();
+        federation.addServer("east");
+        JsonClient carol = federation.registerUser("east", "carol");
+        TrainingRun.joinRoom(carol, roomId, "north");
+        assertThat(readAllTexts(carol)).endsWith(texts.toArray(String[]::new));
+        restartNorth();
+        assertThat(runOn("north", "bundle", "export", "east", directory.resolve("bundle"), "--all"))
+                .contains(getSummary("north").path("event_count").asInt() + " events");
+    }
+
+    @Test
+    void backupRestoresWithItsArchive() throws Exception {
+        Path backup = directory.resolve("backup");
+        runOn("north", "backup", backup);
+        federation.stopServer("north");
+        runOn("north", "restore", backup);
+        runOn("north", "verify");
+        federation.startServer("north");
+        assertThat(getStorageStatus().path("evicted_events").asInt()).isEqualTo(512);
+        awaitEqualRooms();
+        federation.stopServer("south");
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
+    }
+
+    @Test
+    void withoutAHolderOnlyOldHistoryFailsAndAnErasureFinishesLater() throws Exception {
+        federation.stopServer("hq");
+        federation.stopServer("south");
+        restartNorth();
+        assertThatThrownBy(() -> readAllTexts(alice)).hasMessageContaining("archive server");
+        sendText("live");
+        assertThat(alice.get("/sync").findValuesAsString("body")).contains("live");
+        alice.sendRequest(
+                "PUT",
+                "/rooms/" + roomId + "/send/m.reaction/1",
+                Map.of("m.relates_to", Map.of("rel_type", "m.annotation", "event_id", firstId, "key", "x")));
+        alice.post("/rooms/" + roomId + "/receipt/m.read/" + firstId, Map.of());
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/redact/" + firstId + "/1", Map.of());
+        assertThat(alice.get("/rooms/" + roomId + "/event/" + firstId).path("content"))
+                .isEmpty();
+
+        federation.startServer("hq");
+        assertThat(runOn("north", "erase")).doesNotContain("Still stored");
+        assertThat(readAllTexts(alice)).doesNotContain(texts.removeFirst()).endsWith(texts.toArray(String[]::new));
+    }
+
+    @Test
+    void membersReplaceAWipedArchiveForReadersAndTheStatusReportsIt() throws Exception {
+        federation.stopServer("hq");
+        DataDirectories.deleteDirectory(
+                ServerConfig.load(federation.getConfigFile("hq")).dataDirectory());
+        federation.startServer("hq");
+        restartNorth();
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new)).isEqualTo(readAllTexts(bob));
+        waitUntil(() -> getStorageStatus().path("problems").toString().contains("The archive hq has lost"));
+    }
+
+    /** Also publishes the address of {@code serverName}, so that the others can dial it. */
+    private void configureStorage(String serverName, String settings) throws Exception {
+        federation.stopServer(serverName);
+        Path file = federation.getConfigFile(serverName);
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replaceFirst(
+                                "(?m)^addresses = .*",
+                                "addresses = [\""
+                                        + HostAndPort.format(ServerConfig.load(file)
+                                                .federation()
+                                                .listen()) + "\"]")
+                        .replace("[storage]", "[storage]\n" + settings));
+        federation.startServer(serverName);
+    }
+
+    /** Empties the cache of fetched chunks. */
+    private void restartNorth() throws Exception {
+        configureStorage("north", "");
+    }
+
+    private JsonNode getStorageStatus() {
+        return federation.createAdminClient("north").get("/status").path("storage");
+    }
+
+    private String sendText(String text) {
+        texts.add(text);
+        return alice.sendRequest(
+                        "PUT",
+                        "/rooms/" + roomId + "/send/m.room.message/text" + texts.size(),
+                        Map.of("msgtype", "m.text", "body", text))
+                .path("event_id")
+                .asString();
+    }
+
+    private List<String> readAllTexts(JsonClient user) {
+        List<String> result = new ArrayList<>();
+        String path = "/rooms/" + roomId + "/messages?dir=b&limit=300";
+        JsonNode page = user.get(path);
+        for (;
+                page.has("end");
+                page = user.get(path + "&from=" + page.path("end").asString())) {
+            result.addAll(page.findValuesAsString("body"));
+        }
+        result.addAll(page.findValuesAsString("body"));
+        return result.reversed();
+    }
+}
