@@ -116,22 +116,9 @@ Paging or a search below the floor lowers it by one epoch, and gets 503 while no
 **Lane 0 grows with every change of state**: at the scenarios' 0.2% it adds 2 s, and 18 s at ten times the history. The target holds only for a fixed membership.
 Only seals and revocations need links. Omitting them from other state events is policy, and saves about half of these bytes.
 
-### Retention
+### Retention and eviction
 
-Store the running time at every 256th position. A message is hidden once it is older than `max_lifetime` by that clock, so a backfill would restart it: a joiner does not lower its floor in such a room.
-Raise the floor above an epoch once all its messages are hidden, and no member with a valid key has been unreachable since its last arrival, or a split would lose unread messages. Keep its tips for the digest.
-Rewrite each of its segments with only the other lanes' rows; `getEvent` returns a placeholder for the rest, and the ID index drops an entry that the log does not confirm. A late message makes the server fetch its epoch again, and the kept tips say what stays hidden.
-
-### Eviction
-
-The unit is a generation of the ID index: 8,192 positions. The server encrypts its `SEGMENTS`, `TEXT_BLOCKS`, `LONG_TEXTS` and `SEARCH_FILTERS`, writes them to the archive with the server log's `Write` and `Written`, and keeps their hash. It deletes them, its `PACKS` and its transaction IDs.
-It keeps a copy of the rows of state events, redactions, branch heads and events that cite an upload. That also frees a [forgotten room](disk-space.md#forgotten-rooms) with uploads.
-
-- `EventLog.getEvent` throws for an evicted position, before any write. Three callers catch that, fetch and repeat: a client's read, `PackImport.resolveReferences` and `OutboundStream`. Background scans skip the range. Finding all of those is the work.
-- An erasure fetches its generation, rewrites it and stores it again.
-- The ID index and the order stay, at 8 and 20 bytes an event, so a disk holds about eight times its budget.
-- The archive stores one copy for each server, 8 GB a day at the peak. Its quotas must come from its operator, not from `LogHost`'s 2 GiB.
-- Evict only what a member has confirmed. A rebuild then fetches the room from members, and a backup restores only with its archive.
+Both were built without epochs: see [retention](retention.md) and [eviction](eviction.md).
 
 ## Work for two people
 

@@ -23,6 +23,8 @@ public final class DeletedRooms {
             Table.EVICTED_CHUNKS,
             Table.EVICTION_CURSORS,
             Table.ERASED_STUBS,
+            Table.ARRIVAL_TIMES,
+            Table.RETENTION,
             Table.PACK_RANGES,
             Table.ORIGINS,
             Table.ID_INDEX,

@@ -193,6 +193,8 @@ public enum Table {
     ERASED_STUBS(0x8A),
     HOSTED_CHUNKS(0x8B, Kind.PRIMARY),
     HOSTED_CHUNK_TOTALS(0x8C, Kind.PRIMARY),
+    ARRIVAL_TIMES(0x8D),
+    RETENTION(0x8E),
 
     // Encryption keys and to-device messages: 0xE0-0xF3
     DEVICE_KEYS(0xE0, Kind.REPLICATED),

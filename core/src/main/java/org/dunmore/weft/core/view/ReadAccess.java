@@ -27,6 +27,7 @@ public final class ReadAccess {
     private final Ancestry ancestry;
     private final String userId;
     private final boolean restrictedRoom;
+    private final int expiredEndPosition;
     private final boolean followsLog;
     private final @Nullable StateEvent memberEvent;
     private final @Nullable StateEvent departure;
@@ -46,7 +47,13 @@ public final class ReadAccess {
 
     /** {@code restrictedRoom} is false if no event of the room ever set {@code invited} or {@code joined}. */
     ReadAccess(
-            VisibilitySettings settings, Ancestry ancestry, String userId, boolean restrictedRoom, boolean followsLog) {
+            VisibilitySettings settings,
+            Ancestry ancestry,
+            String userId,
+            boolean restrictedRoom,
+            int expiredEndPosition,
+            boolean followsLog) {
+        this.expiredEndPosition = expiredEndPosition;
 
         this.followsLog = followsLog;
         this.settings = settings;
@@ -67,7 +74,9 @@ public final class ReadAccess {
      * joined, as it would have without its lag. Skipping the concurrent events would leave a gap if the user joined again.
      */
     public ReadAccess extendToLogPrefix() {
-        return departure == null ? this : new ReadAccess(settings, ancestry, userId, restrictedRoom, true);
+        return departure == null
+                ? this
+                : new ReadAccess(settings, ancestry, userId, restrictedRoom, expiredEndPosition, true);
     }
 
     /** Returns the user's member event in the current state, unless it is {@linkplain Room#isMemberHidden hidden}. */
@@ -108,16 +117,24 @@ public final class ReadAccess {
         return departure == null ? room.getLength() : departure.getPosition() + 1;
     }
 
-    /** Returns true only if {@link #canSee} holds for every position. */
-    public boolean canSeeAll() {
-        return isJoined() && !restrictedRoom;
+    /** Returns true only if {@link #canSee} holds for every position from {@code startPosition} on. */
+    public boolean canSeeAllFrom(int startPosition) {
+        return isJoined() && !restrictedRoom && startPosition >= expiredEndPosition;
+    }
+
+    /** Returns the position below which the room's retention policy hides every message. */
+    public int getExpiredEndPosition() {
+        return expiredEndPosition;
     }
 
     public boolean canSee(int position) {
-        if (canSeeAll()) {
+        if (canSeeAllFrom(position)) {
             return true;
         }
         StoredEvent event = room.getEvent(position);
+        if (position < expiredEndPosition && !event.isState() && !event.isMerge()) {
+            return false;
+        }
         if (memberEvent != null && memberEvent.getPosition() == position) {
             return true;
         }

@@ -39,6 +39,7 @@ public final class RoomView {
     private int shownLength;
 
     private boolean restricted;
+    private int expiredEndPosition;
 
     RoomView(KeyValueStore store, Room room, HistoryOrder.Tables orderTables, Ancestry ancestry) {
         this.store = store;
@@ -90,9 +91,14 @@ public final class RoomView {
         return ancestry.findFirstGapBound(room, descendantPosition);
     }
 
+    /** Hides the messages below {@code position} from every user (docs/retention.md). */
+    public void setExpiredEndPosition(int position) {
+        expiredEndPosition = position;
+    }
+
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
-        return new ReadAccess(visibilitySettings, ancestry, userId, restricted, false);
+        return new ReadAccess(visibilitySettings, ancestry, userId, restricted, expiredEndPosition, false);
     }
 
     /** Returns the event at {@code position} as a timeline shows it, or null if it is never shown. */

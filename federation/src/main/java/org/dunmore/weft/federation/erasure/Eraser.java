@@ -119,6 +119,7 @@ public final class Eraser {
                 .startPulling();
         announcer.startAnnouncing();
         SupersededEvents.startErasing(context, signer, jobs);
+        new RetentionEnforcer(context, gateway, views, jobs, timers, signer, quarantineMillis).startEnforcing();
         queueEarlierRedactions();
         jobs.addJob(this::deleteObsoleteRows);
     }

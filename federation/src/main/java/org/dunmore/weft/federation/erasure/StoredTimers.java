@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.erasure;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -64,6 +66,11 @@ final class StoredTimers {
             saveAlarm.wakeAfter(saveIntervalMillis);
         }
         return 0;
+    }
+
+    /** Returns the running time since the start of the running timer {@code key}, including that before a data loss. */
+    long getAgeMillis(byte[] key) {
+        return getRunningMillis() - ByteReader.getLong(requireNonNull(store.get(key)), 0);
     }
 
     boolean isRunning(byte[] key) {

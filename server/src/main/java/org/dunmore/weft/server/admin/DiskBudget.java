@@ -110,6 +110,9 @@ public final class DiskBudget {
                             var _ = CompletableFuture.completedFuture(purger)
                                     .thenCompose(this::enforceBudget)
                                     .whenComplete((_, failure) -> {
+                                        if (context.eventLoop().isShuttingDown()) {
+                                            return;
+                                        }
                                         if (failure != null) {
                                             setObstacle("freeing space has failed: "
                                                     + requireNonNull(failure.getCause())

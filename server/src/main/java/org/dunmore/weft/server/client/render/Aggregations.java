@@ -68,7 +68,8 @@ public final class Aggregations {
         List<Child> children = new ArrayList<>();
         int checkedCount = 0;
         for (Child child : getIndex(reader).openChildren(parentHash, type).readChildren(true, MAX_CHILDREN)) {
-            if ((reader.access().canSeeAll() && reader.view().isUnmoderated(child.id(), child.sender()))
+            if ((reader.access().canSeeAllFrom(child.position())
+                            && reader.view().isUnmoderated(child.id(), child.sender()))
                     || (checkedCount++ < MAX_CHECKED_CHILDREN && isReadable(reader, child.position()))) {
                 children.add(child);
             }

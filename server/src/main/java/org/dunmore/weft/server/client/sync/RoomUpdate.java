@@ -388,7 +388,7 @@ final class RoomUpdate {
 
     /** Has the effect of {@link #addEvent} for each event of a chunk, or returns false. */
     private boolean addWholeChunk(int position, int maxBytes) {
-        WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks()
+        WholeChunk chunk = maxBytes >= TYPICAL_CHUNK_BYTES && takesWholeChunks(position)
                 ? services.chunkCache().findChunk(reader.view(), options.coding(), position)
                 : null;
         // An event of the viewer may need a transaction ID.
@@ -405,9 +405,9 @@ final class RoomUpdate {
         return true;
     }
 
-    private boolean takesWholeChunks() {
+    private boolean takesWholeChunks(int startPosition) {
         return !options.isSliding()
-                && reader.access().canSeeAll()
+                && reader.access().canSeeAllFrom(startPosition)
                 && options.timeline().acceptsAllEvents()
                 && options.timeline().acceptsRoom(room.getId());
     }

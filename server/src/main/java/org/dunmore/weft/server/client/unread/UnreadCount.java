@@ -28,6 +28,7 @@ public final class UnreadCount {
     private final List<ReadMarker> markers;
     private final RoomRules rules;
     private final int joinPosition;
+    private final int expiredEndPosition;
     private final long sealHash;
     private final int invalidationCount;
     private final int restoredCount;
@@ -73,7 +74,8 @@ public final class UnreadCount {
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();
         restoredCount = messages.getRedactedMessages().getRestoredCount();
-        readEndPosition = joinPosition + 1;
+        expiredEndPosition = reader.access().getExpiredEndPosition();
+        readEndPosition = Math.max(joinPosition + 1, expiredEndPosition);
         for (ReadMarker marker : markers) {
             if (marker.threadRoot() == ReadMarker.UNTHREADED) {
                 readEndPosition = Math.max(readEndPosition, marker.position() + 1);
@@ -81,6 +83,7 @@ public final class UnreadCount {
         }
         if (previous != null
                 && previous.joinPosition == joinPosition
+                && previous.expiredEndPosition == expiredEndPosition
                 && previous.rules.hasSameRules(rules)
                 && previous.sealHash == sealHash
                 && previous.restoredCount == restoredCount) {
@@ -163,8 +166,8 @@ public final class UnreadCount {
         BitSet highlights = userBlock.highlights();
         BitSet counted = userBlock.counted();
         BitSet notices = userBlock.notices();
-        boolean isVisible =
-                reader.access().canSeeAll() || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
+        boolean isVisible = reader.access().canSeeAllFrom(position)
+                || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY
                 && isVisible
                 && readRanges.isEmpty()

@@ -1,0 +1,36 @@
+package org.dunmore.weft.federation.erasure;
+
+import java.util.List;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+
+/** Upper bounds on when events arrived here. A <em>mark</em> is a timer that started when a room's log had some length. */
+record ArrivalTimes(KeyValueStore store, StoredTimers timers) {
+    /** Marks the room's length if that has grown, and the last mark is at least {@code minIntervalMillis} old. */
+    void markLength(Room room, long minIntervalMillis) {
+        byte[] lastKey = store.findLast(createKey(room, 0), createKey(room, Integer.MAX_VALUE), (key, _) -> key);
+        if (!room.isDeleted() && (lastKey == null || timers.getAgeMillis(lastKey) >= minIntervalMillis)) {
+            timers.measureElapsedMillis(createKey(room, room.getLength()));
+        }
+    }
+
+    /** Returns a position below which each event arrived at least {@code minAgeMillis} of running time ago. */
+    int findEndPosition(Room room, long minAgeMillis) {
+        int lowPosition = 0;
+        for (int highPosition = room.getLength(); lowPosition < highPosition; ) {
+            int middlePosition = (lowPosition + highPosition + 1) >>> 1;
+            List<byte[]> keys = store.listKeys(createKey(room, middlePosition), createKey(room, highPosition + 1), 1);
+            if (!keys.isEmpty() && timers.getAgeMillis(keys.getFirst()) >= minAgeMillis) {
+                lowPosition = Table.getKeyPart(keys.getFirst(), 1);
+            } else {
+                highPosition = middlePosition - 1;
+            }
+        }
+        return lowPosition;
+    }
+
+    private static byte[] createKey(Room room, int length) {
+        return Table.ARRIVAL_TIMES.createKey(room.getNumber(), length);
+    }
+}

@@ -1,0 +1,27 @@
+# Retention
+
+`m.room.retention` was accepted and ignored. It must lose no unread message in a split or to a wrong clock, and a policy that a heal cancels must have destroyed nothing.
+
+## Hiding
+
+A log is in order of arrival, so the expired messages are a prefix of it, and one comparison in `ReadAccess.canSee` hides them from every reader, files included. Fast paths ask `canSeeAllFrom(position)`, so recent pages keep them.
+The prefix comes from marks of running time. They are timers of the erasure quarantine's clock, so no second clock exists.
+
+| Option, not chosen | Fault |
+|---|---|
+| The event's timestamp | A sender's clock or a split of a lifetime hides a message on arrival |
+| The wall clock at arrival | A server without a battery jumps by decades |
+| A mark at every 256th position | A quiet room never expires |
+
+## Deleting
+
+| Option | Bytes for each message | Verdict |
+|---|---|---|
+| Each server drops the text by itself | Saves the text | No later joiner could verify the room |
+| One proof for a prefix of a chain | A 32-byte hash in place of a text that compresses to about 30, so it saves nothing either | Not built. It needs a new, final form of proof, only in the newest room version. A restored origin reuses sequences, so the proof would also cover new messages on the fork |
+| The existing proof for each event | 130 more on each link; 227 on each disk in place of the text | **Chosen.** It has no new format, works in all versions, and earlier releases and departed servers apply it |
+
+These sizes are computed from the encodings. Retention is therefore for privacy and for files, and [eviction](eviction.md) is for space.
+
+The quarantine alone would let an origin erase a message in the second after a heal, before the returning server's users could read it. So the short wait needs a lifetime of contact with all members.
+A dead member would then block erasure for ever, hence the timeout of 30 days.

@@ -1,0 +1,97 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.EventId;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    private static final long LIFETIME_MILLIS = 60_000;
+    private static final long QUARANTINE_MILLIS = 120_000;
+
+    private final Simulation simulation =
+            new Simulation(1, 3).setErasureQuarantine(Duration.ofMillis(QUARANTINE_MILLIS));
+    private final Fixture fixture = Fixture.createFixture(simulation, 3);
+
+    @Test
+    void messagesAreHiddenAfterTheLifetimeAndErasedAfterTheQuarantine() {
+        EventId messageId = fixture.sendMessage(1);
+        simulation.checker.erasures.exemptEvent(messageId);
+        EventId policyId = setPolicy(0);
+        fixture.getServer(2).setClockSkewMillis(Duration.ofDays(1000).toMillis());
+        simulation.runFor(LIFETIME_MILLIS - 1000);
+        assertThat(listShowingServers(messageId)).containsExactly(0, 1, 2);
+
+        simulation.runFor(5000);
+        fixture.restartServer(2, _ -> {});
+        assertThat(listShowingServers(messageId)).isEmpty();
+        assertThat(listShowingServers(policyId)).containsExactly(0, 1, 2);
+        simulation.runFor(QUARANTINE_MILLIS - 5000);
+        assertThat(fixture.isErased(1, messageId)).isFalse();
+
+        simulation.runFor(60_000);
+        assertThat(List.of(0, 1, 2))
+                .allMatch(index -> fixture.isErased(index, messageId) && !fixture.isErased(index, policyId));
+        fixture.restartServer(2, SimulatedServer::wipeDisk);
+        fixture.awaitEvent(2, messageId);
+        fixture.awaitConvergence(0, 1, 2);
+    }
+
+    @Test
+    void serverBehindALongSplitShowsAMessageForAWholeLifetime() {
+        fixture.awaitEvent(2, setPolicy(0));
+        fixture.splitNetwork(2);
+        EventId messageId = fixture.sendMessage(1);
+        simulation.checker.erasures.exemptEvent(messageId);
+        simulation.runFor(5 * QUARANTINE_MILLIS);
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitEvent(2, messageId);
+        simulation.runFor(LIFETIME_MILLIS - 1000);
+        assertThat(listShowingServers(messageId)).containsExactly(2);
+        assertThat(fixture.isErased(2, messageId)).isFalse();
+        simulation.runUntil(() -> fixture.isErased(2, messageId), QUARANTINE_MILLIS, () -> "the message is not erased");
+    }
+
+    @Test
+    void policyThatAHealCancelsDestroysNothing() {
+        fixture.awaitEvent(
+                1,
+                simulation.awaitResult(
+                        fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 50))));
+        EventId messageId = fixture.sendMessage(1);
+        fixture.awaitConvergence(0, 1, 2);
+        fixture.splitNetwork(1);
+        simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(fixture.getUser(1), 0)));
+        setPolicy(1);
+        simulation.runFor(5 * QUARANTINE_MILLIS);
+        assertThat(listShowingServers(messageId)).containsExactly(0, 2);
+
+        fixture.getNetwork().healNetwork();
+        fixture.awaitConvergence(0, 1, 2);
+        simulation.runFor(5 * QUARANTINE_MILLIS);
+        assertThat(listShowingServers(messageId)).containsExactly(0, 1, 2);
+        assertThat(fixture.isErased(1, messageId)).isFalse();
+    }
+
+    private EventId setPolicy(int index) {
+        SimulatedUser user = fixture.getUser(index);
+        return simulation.awaitResult(user.sendEvents(
+                fixture.roomId(),
+                List.of(user.createBody("m.room.retention", "", "{\"max_lifetime\":" + LIFETIME_MILLIS + "}"))));
+    }
+
+    private List<Integer> listShowingServers(EventId eventId) {
+        return Stream.of(0, 1, 2)
+                .filter(index -> fixture.getServer(index)
+                        .getProcess()
+                        .getView(fixture.getRoom(index))
+                        .getAccess(fixture.getUser(index).id())
+                        .canSee(fixture.getRoom(index).findPosition(eventId)))
+                .toList();
+    }
+}
