@@ -46,6 +46,14 @@ install_npm_packages() {
   done
 }
 
+# Debian 12 has no package of ntfy. Without it, the test of a real push gateway is skipped.
+install_ntfy() {
+  if ! command -v ntfy >/dev/null && command -v micromamba >/dev/null; then
+    [[ -x build/ntfy/bin/ntfy ]] || micromamba create --quiet --yes --prefix "$PWD/build/ntfy" --channel conda-forge ntfy
+    export PATH=$PATH:$PWD/build/ntfy/bin
+  fi
+}
+
 find_missing_programs() {
   local program missing_programs=()
   for program in "$@"; do
@@ -142,6 +150,7 @@ done
 
 if ((EUID == 0)); then
   scripts/install-packages.sh
+  install_ntfy
   if [[ -n $(find_node_problem) ]]; then
     echo "weft: ./weft test $(find_node_problem); found Node.js $(node --version)" >&2
     exit 1
