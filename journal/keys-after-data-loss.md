@@ -41,4 +41,4 @@ A forwarded batch does not wait, because its origin may be days away, and Olm to
 - **Unknown devices and members.** Only the sender's client has the room key, and it encrypts to the devices that it knows. No information about a device beyond a split can reach it, and a server that could add a recipient could read the room.
 - **No fallback key.** Such a device has about 50 keys, each usable once. Any of 400 servers may need any number of them in a split, and cannot coordinate. Leasing keys ahead fails for the 51st server, and sharing them issues a key twice.
 - **A reissued one-time key.** An isolated server cannot tell a restart from a rollback. If it withholds the keys of a device without a fallback key, every restart loses the first messages to it. If it issues them, only a rollback loses those same messages: the device has deleted the private key and refuses the session.
-- **A departed server.** It looks like a long split, and a disk is finite. So a full queue either refuses its sender in every room with that server, or drops keys. It refuses for 14 days, when the fallback keys of new sessions have expired anyway, and then drops the oldest.
+- **A departed server.** It looks like a long split, and a disk is finite. So a full queue either refuses its sender in every room with that server, or drops keys. It refuses, because the user can see and end that. d16cd7c1 dropped keys after 14 days instead, which lost confirmed data, and sooner after a step of the clock.

@@ -113,8 +113,8 @@ public final class Mailbox implements MailboxGateway {
     }
 
     @Override
-    public boolean ensureQuota(String senderId, String destination) {
-        return outboundQueues.ensureQuota(senderId, destination);
+    public boolean hasQuota(String senderId, String destination) {
+        return outboundQueues.hasQuota(senderId, destination);
     }
 
     @Override

@@ -39,8 +39,8 @@ public interface MailboxGateway {
 
     Availability getAvailability(String serverName);
 
-    /** Returns whether the undelivered payloads of {@code senderId} are below their quotas, after evicting expired ones from a full quota. */
-    boolean ensureQuota(String senderId, String destination);
+    /** Returns whether the undelivered payloads of {@code senderId} are below their quotas. */
+    boolean hasQuota(String senderId, String destination);
 
     /** Stores {@code payload} until {@code destination} has passed it to its handler, after the earlier ones. */
     void sendPayload(String senderId, String destination, byte[] payload);

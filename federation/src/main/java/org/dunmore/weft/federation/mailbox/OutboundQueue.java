@@ -14,10 +14,8 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.serverlog.SerialNumbers;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.TokenBucket;
-import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * This server's payloads for one destination. The payloads are in the server log. Their positions are only on this disk, and
@@ -93,33 +91,6 @@ final class OutboundQueue extends BatchQueue {
         receipt.storeIfHighest(store);
         listKeys(receipt.position()).forEach(positionKey -> removeBatch(positionKey, retained::addPayload));
         return true;
-    }
-
-    /** Deletes the oldest expired payloads of {@code senderId} if the destination is unreachable, up to an eighth of their bytes. */
-    void evictPayloads(String senderId) {
-        int byteCount = getUsage(senderId).byteCount;
-        if (byteCount == 0 || context.peers().getAvailability(queueId.destination()) == Availability.REACHABLE) {
-            return;
-        }
-        for (long position = findNextPosition(0);
-                position != 0 && getUsage(senderId).byteCount > byteCount - byteCount / 8;
-                position = findNextPosition(position)) {
-            PayloadKey key = readPayloadKey(createKey(position));
-            if (!retained.isExpired(key)) {
-                break;
-            }
-            if (key.senderId().equals(senderId)) {
-                removeBatch(createKey(position), (_, _) -> {});
-            }
-        }
-        if (getUsage(senderId).byteCount < byteCount) {
-            LoggerFactory.getLogger(OutboundQueue.class)
-                    .warn(
-                            "deleted {} bytes of expired to-device messages for the unreachable {}, because the quota of {} is full",
-                            byteCount - getUsage(senderId).byteCount,
-                            queueId.destination(),
-                            senderId);
-        }
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.serverlog.ChunkTable;
 import org.dunmore.weft.core.store.Table;
@@ -52,27 +51,13 @@ final class OutboundQueues {
         return queues.get(destination);
     }
 
-    /** Returns whether {@code senderId} is below both quotas. A full one first evicts expired payloads. */
-    boolean ensureQuota(String senderId, String destination) {
-        return ensureQuota(
-                        senderId,
-                        Stream.ofNullable(findQueue(destination)).toList(),
-                        MAX_BYTES_PER_SENDER_AND_DESTINATION)
-                && ensureQuota(senderId, getQueues(), MAX_BYTES_PER_SENDER);
-    }
-
-    private static boolean ensureQuota(String senderId, Collection<OutboundQueue> chargedQueues, int maxBytes) {
-        if (countBytes(senderId, chargedQueues) < maxBytes) {
-            return true;
-        }
-        chargedQueues.forEach(queue -> queue.evictPayloads(senderId));
-        return countBytes(senderId, chargedQueues) < maxBytes;
-    }
-
-    private static long countBytes(String senderId, Collection<OutboundQueue> chargedQueues) {
-        return chargedQueues.stream()
-                .mapToLong(queue -> queue.getUsage(senderId).byteCount())
-                .sum();
+    boolean hasQuota(String senderId, String destination) {
+        OutboundQueue queue = findQueue(destination);
+        return (queue == null || queue.getUsage(senderId).byteCount() < MAX_BYTES_PER_SENDER_AND_DESTINATION)
+                && getQueues().stream()
+                                .mapToLong(other -> other.getUsage(senderId).byteCount())
+                                .sum()
+                        < MAX_BYTES_PER_SENDER;
     }
 
     void addPayload(String senderId, String destination, byte[] payload) {

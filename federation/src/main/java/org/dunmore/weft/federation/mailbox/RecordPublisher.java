@@ -130,7 +130,7 @@ final class RecordPublisher {
             Availability availability = context.peers().getAvailability(recipient);
             if (!recipient.equals(context.getServerName())
                     && (availability == Availability.REACHABLE || availability == Availability.UNREACHABLE)
-                    && queues.ensureQuota(owner, recipient)) {
+                    && queues.hasQuota(owner, recipient)) {
                 queues.addPayload(owner, recipient, Payloads.wrapRecord(record));
             }
         }

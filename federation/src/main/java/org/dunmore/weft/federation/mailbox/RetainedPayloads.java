@@ -47,14 +47,12 @@ final class RetainedPayloads {
         for (byte[] key : listKeys(destination).reversed()) {
             PayloadKey payload = PayloadKey.decodeKey(key, 1);
             byteCount += payload.byteCount();
-            if (byteCount > MAX_BYTES_PER_DESTINATION || isExpired(payload)) {
+            if (byteCount > MAX_BYTES_PER_DESTINATION
+                    || scheduler.getWallMillis() - SerialNumbers.getWallMillis(payload.payloadId())
+                            > RETENTION_MILLIS) {
                 store.delete(key);
             }
         }
-    }
-
-    boolean isExpired(PayloadKey key) {
-        return scheduler.getWallMillis() - SerialNumbers.getWallMillis(key.payloadId()) > RETENTION_MILLIS;
     }
 
     private List<byte[]> listKeys(String destination) {

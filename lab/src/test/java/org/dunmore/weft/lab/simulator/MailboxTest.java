@@ -2,7 +2,6 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -224,7 +223,7 @@ class MailboxTest {
     }
 
     @Test
-    void fullQuotaAffectsNoOtherAndEvictsOnlyExpiredPayloads() {
+    void quotaOfOneSenderAndDestinationAffectsNoOther() {
         startServers();
         fixture.splitNetwork(0);
         Mailbox mailbox = mail.getMailbox(0);
@@ -234,25 +233,10 @@ class MailboxTest {
                 .runTask(() -> IntStream.range(0, 256)
                         .forEach(_ -> mailbox.sendPayload("@a:b", mail.getName(1), mail.createRandomBytes(64 << 10))));
         assertThat(List.of(
-                        mailbox.ensureQuota("@a:b", mail.getName(1)),
-                        mailbox.ensureQuota("@a:b", mail.getName(2)),
-                        mailbox.ensureQuota("@c:b", mail.getName(1))))
+                        mailbox.hasQuota("@a:b", mail.getName(1)),
+                        mailbox.hasQuota("@a:b", mail.getName(2)),
+                        mailbox.hasQuota("@c:b", mail.getName(1))))
                 .containsExactly(false, true, true);
-
-        simulation.runFor(60_000);
-        simulation.getServer(0).setClockSkewMillis(Duration.ofDays(13).toMillis());
-        simulation
-                .getServer(0)
-                .getProcess()
-                .runTask(() ->
-                        assertThat(mailbox.ensureQuota("@a:b", mail.getName(1))).isFalse());
-        simulation.getServer(0).setClockSkewMillis(Duration.ofDays(15).toMillis());
-        simulation
-                .getServer(0)
-                .getProcess()
-                .runTask(() ->
-                        assertThat(mailbox.ensureQuota("@a:b", mail.getName(1))).isTrue());
-        assertThat(mail.countQueuedBatches()).isEqualTo(224);
     }
 
     @Test

@@ -59,7 +59,7 @@ final class FakeMailbox implements MailboxGateway {
     }
 
     @Override
-    public boolean ensureQuota(String senderId, String destination) {
+    public boolean hasQuota(String senderId, String destination) {
         return !isFull;
     }
 

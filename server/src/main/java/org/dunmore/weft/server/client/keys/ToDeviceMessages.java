@@ -125,7 +125,7 @@ final class ToDeviceMessages {
         if (messages.stream().noneMatch(message -> mailbox.hasRecord(message.recipient.userId()))) {
             EncryptionPolicy.requireMailbox(destination, mailbox.getAvailability(destination));
         }
-        if (!mailbox.ensureQuota(senderId, destination)) {
+        if (!mailbox.hasQuota(senderId, destination)) {
             throw MatrixException.createLimitExceededError(
                     "the user's undelivered to-device messages for " + destination
                             + " or for all servers are at their limit",
