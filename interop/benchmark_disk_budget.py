@@ -68,7 +68,10 @@ def run_benchmark(servers: list[dict[str, str]], options: argparse.Namespace) ->
             print(len(results), "messages; MiB:", [get_used_bytes(server) >> 20 for server in servers], flush=True)
     latencies = sorted(latency for _, latency in results)
     print(f"{len(results) / (time.monotonic() - start_time):.0f} messages a second; peak {peak_bytes >> 20} MiB")
-    print("confirm p50, p99, max in ms:", [round(1000 * latencies[int(share * (len(latencies) - 1))]) for share in (0.5, 0.99, 1)])
+    print(
+        "confirm p50, p99, max in ms:",
+        [round(1000 * latencies[int(share * (len(latencies) - 1))]) for share in (0.5, 0.99, 1)],
+    )
     await_convergence(room_id, users[:2])
     for name, user in (("with the budget", users[0]), ("without", users[1])):
         start_time = time.monotonic()

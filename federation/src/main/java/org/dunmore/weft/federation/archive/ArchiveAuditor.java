@@ -58,10 +58,12 @@ final class ArchiveAuditor {
         });
     }
 
-    /** Returns, for each archive that has any, the number of lacking chunks that no other archive has supplied. */
+    /** Returns, for each archive that has any, the number of lacking chunks that no other archive has supplied. It is at least 1 during a comparison. */
     Map<String, Integer> getMissingCounts() {
         Map<String, Integer> counts = new TreeMap<>();
-        comparisons.forEach((archive, comparison) -> counts.put(archive.getServerName(), comparison.missingCount));
+        comparisons.forEach((archive, comparison) -> counts.put(
+                archive.getServerName(),
+                Math.max(comparison.missingCount, comparison.endMillis == Scheduler.NEVER ? 1 : 0)));
         counts.values().removeIf(count -> count == 0);
         return counts;
     }

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.PeerManager;
@@ -25,6 +27,7 @@ public final class Archives {
     private final ArchiveHost host;
     private final ArchiveAuditor auditor;
     private final StubRestorer restorer;
+    private ObjIntConsumer<Room> evictionListener = (_, _) -> {};
 
     /** {@code pollRequester} makes the driver poll soon. A client's read can start a fetch outside of any poll. */
     public Archives(
@@ -46,6 +49,11 @@ public final class Archives {
                 .setFetcher(new ChunkFetcher(context, peers, archives, this::getChannel, auditor, pollRequester));
     }
 
+    /** Sets the callback for the start position of each segment that is about to be evicted. */
+    public void setEvictionListener(ObjIntConsumer<Room> listener) {
+        evictionListener = listener;
+    }
+
     /** Evicts the oldest history, until its chunks have {@code targetBytes}. Call it again only after it has completed. */
     public CompletableFuture<EvictionReport> evictHistory(long targetBytes) {
         return evictHistory(targetBytes, RESIDENT_EVENT_COUNT);
@@ -56,7 +64,8 @@ public final class Archives {
         pollRequester.run();
         return archives.isEmpty()
                 ? CompletableFuture.completedFuture(new EvictionReport(0, "storage.archives names no server"))
-                : new EvictionRound(context, holders, archives, targetBytes).startRound(residentCount);
+                : new EvictionRound(context, holders, archives, evictionListener, targetBytes)
+                        .startRound(residentCount);
     }
 
     /** Returns whether the key of a chunk with an erased content is still stored. */

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Branch;
@@ -32,6 +33,7 @@ final class EvictionRound {
     private final NodeContext context;
     private final HolderCounter holders;
     private final List<ArchiveChannel> archives;
+    private final ObjIntConsumer<Room> evictionListener;
     private final long targetBytes;
     private final PriorityQueue<Candidate> candidates = new PriorityQueue<>(
             Comparator.comparingLong(Candidate::timestamp).thenComparingInt(candidate -> candidate.room.getNumber()));
@@ -39,7 +41,13 @@ final class EvictionRound {
     private long evictedBytes;
     private int undeliveredRoomCount;
 
-    EvictionRound(NodeContext context, HolderCounter holders, List<ArchiveChannel> archives, long targetBytes) {
+    EvictionRound(
+            NodeContext context,
+            HolderCounter holders,
+            List<ArchiveChannel> archives,
+            ObjIntConsumer<Room> evictionListener,
+            long targetBytes) {
+        this.evictionListener = evictionListener;
         this.context = context;
         this.holders = holders;
         this.archives = archives;
@@ -123,6 +131,7 @@ final class EvictionRound {
             selectRoom();
             return;
         }
+        evictionListener.accept(candidate.room, startPosition);
         plans.add(candidate.room.getEvictedHistory().planEviction(startPosition));
         long byteCount =
                 plans.stream().mapToLong(EvictedHistory.Plan::countBytes).sum();

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.federation.archive.Archives;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.room.TransactionSweep;
+import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.storage.Database;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,9 @@ public final class DiskBudget {
         this.context = context;
         this.database = database;
         this.archives = archives;
+        // A busy server builds no search filters, and a search would then fetch all evicted history.
+        archives.setEvictionListener((room, position) ->
+                new BlockFilters(context.store()).prepareEviction(room, position / BlockFilters.BLOCK_EVENT_COUNT));
     }
 
     Archives getArchives() {

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.ContentForm;
 import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.graph.Room;
@@ -16,12 +17,34 @@ public record BlockFilters(KeyValueStore store) {
     /** Bounds the time to build a filter at about 10 ms. Every search reads a block with more content. */
     private static final int MAX_BLOCK_CONTENT_BYTES = 512 << 10;
 
+    /** The filter of texts such as links or codes would otherwise be as large as their stubs. */
+    private static final int MAX_EVICTED_FILTER_BYTES = 4 << 10;
+
     public boolean hasFilter(Room room, int blockIndex) {
         return store.get(createKey(room, blockIndex)) != null;
     }
 
+    /** Does nothing for a block with an evicted event, which each search then reads. */
+    public void storeMissingFilter(Room room, int blockIndex) {
+        int startPosition = blockIndex * BLOCK_EVENT_COUNT;
+        if (!hasFilter(room, blockIndex)
+                && IntStream.range(startPosition, startPosition + BLOCK_EVENT_COUNT)
+                        .noneMatch(position -> room.getEvent(position).isEvicted())) {
+            storeFilter(room, blockIndex);
+        }
+    }
+
     public void storeFilter(Room room, int blockIndex) {
         store.put(createKey(room, blockIndex), buildFilter(room, blockIndex));
+    }
+
+    /** Builds the filter of a block that is about to be evicted, and limits its size. */
+    public void prepareEviction(Room room, int blockIndex) {
+        storeMissingFilter(room, blockIndex);
+        byte[] filter = store.get(createKey(room, blockIndex));
+        if (filter != null && filter.length > MAX_EVICTED_FILTER_BYTES) {
+            store.put(createKey(room, blockIndex), GramFilter.foldFilter(filter, MAX_EVICTED_FILTER_BYTES));
+        }
     }
 
     public void deleteFilter(Room room, int blockIndex) {

@@ -50,10 +50,15 @@ final class GramFilter {
     /** Returns the filter in a power of two of bytes. */
     byte[] encode() {
         int minBytes = BitSet.valueOf(bits).cardinality() * MIN_BITS_PER_GRAM / Byte.SIZE;
-        byte[] encoded = new byte[Math.clamp(2L * Integer.highestOneBit(minBytes), 1, MAX_BYTES)];
-        for (int index = 0; index < MAX_BYTES; index++) {
-            encoded[index & (encoded.length - 1)] |= bits[index];
+        return foldFilter(bits, Math.clamp(2L * Integer.highestOneBit(minBytes), 1, MAX_BYTES));
+    }
+
+    /** Returns a filter of {@code byteCount} bytes, a power of two that is at most the length of {@code filter}, that contains all that it does. */
+    static byte[] foldFilter(byte[] filter, int byteCount) {
+        byte[] folded = new byte[byteCount];
+        for (int index = 0; index < filter.length; index++) {
+            folded[index & (byteCount - 1)] |= filter[index];
         }
-        return encoded;
+        return folded;
     }
 }

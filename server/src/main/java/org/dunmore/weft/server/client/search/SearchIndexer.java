@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
@@ -83,13 +82,7 @@ public final class SearchIndexer {
         }
         long startNanos = System.nanoTime();
         int blockIndex = getIndexedBlocks(room).nextClearBit(0);
-        if (!filters.hasFilter(room, blockIndex)) {
-            try {
-                filters.storeFilter(room, blockIndex);
-            } catch (EvictedContentException _) {
-                // Each search reads a block without a filter.
-            }
-        }
+        filters.storeMissingFilter(room, blockIndex);
         getIndexedBlocks(room).set(blockIndex);
         if (!hasUnindexedBlock(room)) {
             pendingRooms.remove();
