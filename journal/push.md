@@ -13,4 +13,13 @@ Only the chosen options were built.
 | Wildcards | A regular expression, which backtracks on a user's pattern | A bit-parallel automaton, linear in the text |
 | Gateways | Any URL that is not private. A camp's ntfy is private | An exact list |
 
+## Found on real servers
+
+| Fault | Cause and change |
+|---|---|
+| After a wipe, a room with no unread event rang 8 times | Push had its own rule for "read", without the user's later messages. `ReadCheck` now uses the blocks of the unread counts |
+| A pending message never notified if the next one was redacted | One pending event besides the highlights was too few. There are now 8 |
+| An invite rang twice | It arrives from the inviter and in the log. Both paths now share one record |
+| Redacted names reached the gateway, and also sliding sync and `/hierarchy` | `ShownEvent.body` keeps the content until its erasure. They now read `getVisibleBody` |
+
 Open: a live mention in a room whose gap is still being scanned waits for that scan. The effect of pushers on the time of a heal has not been measured.

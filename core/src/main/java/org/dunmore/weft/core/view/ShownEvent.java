@@ -16,4 +16,9 @@ public record ShownEvent(
     public EventBody body() {
         return redaction == null && event.isEvicted() ? event.getBody() : localBody;
     }
+
+    /** Returns what clients may read. {@link #body} keeps a redacted content until it is erased. */
+    public EventBody getVisibleBody() {
+        return redaction == null ? body() : Contents.redactBody(localBody);
+    }
 }

@@ -56,6 +56,19 @@ class MailboxPropertyTest {
                 assertThat(mail.hasCurrentKeys(destination, origin))
                         .as("keys of %d on %d", origin, destination)
                         .isTrue();
+                // Only a log that awaits the recovery key may keep a connected server from publishing whole records.
+                if (simulation
+                        .getServer(origin)
+                        .getNode()
+                        .getServerLog()
+                        .getLockedLogs()
+                        .listGenerations()
+                        .isEmpty()) {
+                    assertThat(mail.getMailbox(destination)
+                                    .findPatchBody(MailboxFixture.getUserId(mail.getName(origin))))
+                            .as("patch of %d on %d", origin, destination)
+                            .isNull();
+                }
             }
             assertThat(mail.getStore(origin).listKeys(Table.MAILBOX_POSITIONS.createKey()))
                     .as("queue of %d", origin)

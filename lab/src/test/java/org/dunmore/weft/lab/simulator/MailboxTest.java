@@ -15,6 +15,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MailboxTest {
     private final Simulation simulation = new Simulation(1, 4);
@@ -359,6 +360,36 @@ class MailboxTest {
             assertThat(mail.awaitDelivery(0, 3)).as("lag of the key").isLessThan(maxLagMillis);
             simulation.runFor(20_000);
         }
+    }
+
+    @Test
+    void recordOfAReplacedKeyReachesAWipedServer() {
+        assertWipedServerGetsRecordAfterKeyReplacement(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "the new key signs only patches while its log is locked, and nobody accepts a record of the old key")
+    void recordReachesAWipedServerWhileItsOriginAwaitsTheRecoveryKey() {
+        assertWipedServerGetsRecordAfterKeyReplacement(true);
+    }
+
+    private void assertWipedServerGetsRecordAfterKeyReplacement(boolean restoresBackup) {
+        startServers();
+        mail.publishKeys(3, "keys");
+        simulation.runFor(30_000);
+        SimulatedServer.Snapshot backup = simulation.getServer(3).takeSnapshot();
+        fixture.restartServer(3, server -> {
+            if (restoresBackup) {
+                server.restoreBackup(backup);
+            }
+            server.replaceKey();
+        });
+        simulation.runFor(60_000);
+        fixture.restartServer(0, SimulatedServer::wipeDisk);
+        simulation.runFor(60_000);
+        assertThat(fetchRecord(0, 3)).isEqualTo(MailboxGateway.Availability.REACHABLE);
+        assertThat(mail.hasCurrentKeys(0, 3)).isTrue();
     }
 
     private void restoreDestinationBeforeLaterMessages(Runnable beforeStart) {

@@ -147,7 +147,13 @@ public final class ClientApi {
                 .startChecks();
         timeline.setSyncExtension(keys.getSyncExtension());
         new PushRuleEndpoints(accountData).addRoutes(routes);
-        PushApi.startPushing(context, routes, devices, timeline.getServices(), keys.getSyncExtension()::withholdsRoom);
+        PushApi.startPushing(
+                context,
+                routes,
+                devices,
+                timeline.getServices(),
+                timeline::getMessageIndex,
+                keys.getSyncExtension()::withholdsRoom);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();

@@ -15,6 +15,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
@@ -158,7 +161,10 @@ class PushTest {
         bo.put(RULES + "content/a", "{'pattern':'blood','actions':['notify']}").assertOk();
         String eventId = amal.sendText(roomId, "blood").getString("event_id");
         amal.sendText(roomId, "muted").assertOk();
-        bo.sendText(roomId, "blood").assertOk();
+        bo.put(
+                        "/rooms/" + roomId + "/send/m.room.message/own",
+                        "{'msgtype':'m.text','body':'blood','org.dunmore.weft.keeps_unread':true}")
+                .assertOk();
         JsonNode second = takeNotification();
         assertThat(second.get("event_id").stringValue()).isEqualTo(eventId);
         assertThat(second.propertyNames()).doesNotContain("content", "sender");
@@ -245,6 +251,77 @@ class PushTest {
         for (String path : List.of("/pushers", "/pushrules/")) {
             assertThat(restored.new User(bo.id, bo.accessToken).get(path).assertOk())
                     .isEqualTo(bo.get(path).assertOk());
+        }
+    }
+
+    @Test
+    void redactedNamesDoNotReachTheGateway() throws InterruptedException {
+        User cy = server.registerUser("cy");
+        cy.joinRoom(roomId).assertOk();
+        String memberId = cy.put(
+                        "/rooms/" + roomId + "/state/m.room.member/" + cy.id,
+                        "{'membership':'join','displayname':'secret'}")
+                .getString("event_id");
+        sendMention(cy);
+        assertThat(takeNotification().toString()).contains("secret");
+        amal.put("/rooms/" + roomId + "/redact/" + memberId + "/1", "{}").assertOk();
+        sendMention(cy);
+        assertThat(takeNotification().toString()).doesNotContain("secret");
+    }
+
+    @Test
+    void inviteThatAlsoArrivesInTheLogIsPushedOnce() throws InterruptedException {
+        User cy = remoteServer.registerUser("cy");
+        String otherId = cy.createRoom("{'preset':'public_chat','invite':['@bo:a.test']}");
+        ApiFixture.runOnLoop(() -> {
+            Room room = requireNonNull(remoteServer.rooms.findRoom(RoomId.parse(otherId)));
+            StateEvent invite = requireNonNull(room.getCurrentState().get("m.room.member", bo.id));
+            server.gateway.addInvite(
+                    bo.id,
+                    room.getId(),
+                    invite.getId(),
+                    room.getEvent(invite.getPosition()).getBody());
+        });
+        setPusher(bo, NOTIFY_PATH, "").assertOk();
+        assertThat(takeNotification().get("room_id").stringValue()).isEqualTo(otherId);
+        server.pullFrom(remoteServer, otherId);
+        amal.joinRoom(otherId).assertOk();
+        // The first mention could overtake a repeated invite.
+        for (int index = 0; index < 3; index++) {
+            String mentionId = sendMention(amal);
+            assertThat(takeAcceptedId()).isEqualTo(mentionId);
+        }
+    }
+
+    @Test
+    void replyMarksAPendingEventAsRead() throws InterruptedException {
+        gatewayStatus = 503;
+        sendMention(amal);
+        takeNotification();
+        bo.sendText(roomId, "reply").assertOk();
+        awaitAttempt(sendMention(amal));
+    }
+
+    @Test
+    void redactionOfTheLastPendingEventKeepsItsPredecessor() throws InterruptedException {
+        gatewayStatus = 503;
+        awaitAttempt(amal.sendText(roomId, "superseded").getString("event_id"));
+        String keptId = amal.sendText(roomId, "kept").getString("event_id");
+        awaitAttempt(keptId);
+        String redactedId = amal.sendText(roomId, "redacted").getString("event_id");
+        awaitAttempt(redactedId);
+        amal.put("/rooms/" + roomId + "/redact/" + redactedId + "/1", "{}").assertOk();
+        awaitAttempt(keptId);
+        gatewayStatus = 200;
+        assertThat(takeAcceptedId()).isEqualTo(keptId);
+        String nextId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(nextId);
+    }
+
+    /** Skips the attempts for other events. If they do not end, their backoff exceeds the timeout of {@link #takeNotification}. */
+    private void awaitAttempt(String eventId) throws InterruptedException {
+        if (!takeNotification().get("event_id").stringValue().equals(eventId)) {
+            awaitAttempt(eventId);
         }
     }
 

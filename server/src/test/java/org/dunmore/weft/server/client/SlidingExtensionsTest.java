@@ -55,6 +55,22 @@ class SlidingExtensionsTest {
                         .containsExactly(expectedId));
     }
 
+    @Test
+    void reenabledExtensionHasTheChangesThatItMissed() {
+        String roomId = amal.createRoom("{}");
+        String body = "{'lists':{'a':{}},'extensions':{'account_data':{'enabled':true}}}";
+        String position = amal.post(PATH, body).getString("pos");
+        amal.put("/user/@amal:a.test/rooms/" + roomId + "/tags/m.favourite", "{}")
+                .assertOk();
+        position = amal.post(PATH + "?pos=" + position, body.replace("true", "false"))
+                .getString("pos");
+        assertThat(amal.post(PATH + "?pos=" + position, body)
+                        .assertOk()
+                        .at("/extensions/account_data/rooms")
+                        .toString())
+                .contains("m.favourite");
+    }
+
     private JsonNode readToDevice(String token) {
         return amal.post(PATH, "{'conn_id':'keys','extensions':{'to_device':{'enabled':true,'since':'" + token + "'}}}")
                 .assertOk()

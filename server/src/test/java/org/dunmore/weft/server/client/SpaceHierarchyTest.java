@@ -51,6 +51,34 @@ class SpaceHierarchyTest {
         assertThat(listRoomIds(owner, "")).containsExactly(spaceId);
     }
 
+    @Test
+    void deeplyNestedChildHidesNoRoomOfItsServer() {
+        ApiFixture.User remoteUser = remoteServer.registerUser("remote");
+        String subspaceId = createSpace(remoteUser);
+        String openId = remoteUser.createRoom("{'preset':'public_chat'}");
+        remoteUser
+                .put(
+                        "/rooms/" + subspaceId + "/state/m.space.child/" + openId,
+                        "{'via':['b.test'],'nested':" + "[".repeat(61) + "]".repeat(61) + "}")
+                .assertOk();
+        addChild(spaceId, subspaceId, "'via':['b.test']");
+        addChild(spaceId, openId, "'via':['b.test']");
+        server.gateway.reachablePeers.put("b.test", remoteServer.gateway);
+        assertThat(listRoomIds(owner, "")).containsExactlyInAnyOrder(spaceId, subspaceId, openId);
+    }
+
+    @Test
+    void childThatAModeratorRedactsIsNotListed() {
+        String openSpaceId = owner.createRoom(
+                "{'preset':'public_chat','creation_content':{'type':'m.space'},'power_level_content_override':{'state_default':0}}");
+        visitor.joinRoom(openSpaceId).assertOk();
+        String eventId = visitor.put("/rooms/" + openSpaceId + "/state/m.space.child/" + spaceId, "{'via':['a.test']}")
+                .getString("event_id");
+        assertThat(getHierarchy(owner, openSpaceId, "").assertOk().toString()).contains(spaceId);
+        owner.put("/rooms/" + openSpaceId + "/redact/" + eventId + "/1", "{}").assertOk();
+        assertThat(getHierarchy(owner, openSpaceId, "").assertOk().toString()).doesNotContain(spaceId);
+    }
+
     private static String createSpace(ApiFixture.User user) {
         return user.createRoom("{'preset':'public_chat','creation_content':{'type':'m.space'}}");
     }

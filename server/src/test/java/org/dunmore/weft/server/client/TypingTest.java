@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.dunmore.weft.core.store.MemoryStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,28 @@ class TypingTest {
         ApiFixture.User other = server.registerUser("other");
         other.put(path, "{'typing':true}").assertError(403, "M_FORBIDDEN");
         other.put(path.replace("amal", "other"), "{'typing':true}").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void banEndsTyping() {
+        ApiFixture.User other = server.registerUser("other");
+        amal.changeMembership(roomId, "invite", other.id).assertOk();
+        other.joinRoom(roomId).assertOk();
+        other.put("/rooms/" + roomId + "/typing/" + other.id, "{'typing':true,'timeout':60000}")
+                .assertOk();
+        assertThat(syncTyping(0)).contains(other.id);
+        amal.changeMembership(roomId, "ban", other.id).assertOk();
+        assertThat(syncTyping(0)).isEqualTo("[]");
+    }
+
+    @Test
+    void restoreEndsTypingThatTheBackupLacks() {
+        MemoryStore backup = server.store.copy();
+        amal.put(path, "{'typing':true,'timeout':60000}").assertOk();
+        assertThat(syncTyping(0)).contains("amal");
+        ApiFixture.User restored = new ApiFixture(server, backup).new User(amal.id, amal.accessToken);
+        assertThat(restored.get("/sync?since=" + token).assertOk().findPath("user_ids"))
+                .hasToString("[]");
     }
 
     private String syncTyping(int timeoutMillis) {

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.push;
 
+import java.util.List;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -16,9 +17,23 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An event, as push rules see it. {@code room} is null for an invite to a room that this server lacks. */
-public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore) {
-    public static PushEvent fromEvent(Room room, StoredEvent event, EventBody body) {
-        return new PushEvent(renderBody(body), room, event.getFrontierBefore());
+public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore, StateReader state) {
+    /** The current state of the event's room, after any redaction. */
+    @FunctionalInterface
+    public interface StateReader {
+        @Nullable
+        EventBody findBody(String type, String stateKey);
+    }
+
+    public static PushEvent fromEvent(RoomView view, StoredEvent event, EventBody body) {
+        Room room = view.getRoom();
+        return new PushEvent(renderBody(body), room, event.getFrontierBefore(), (type, stateKey) -> {
+            StateEvent current = room.getCurrentState().get(type, stateKey);
+            return current == null
+                    ? null
+                    : view.showContent(current.getPosition(), view.createDependencies())
+                            .getVisibleBody();
+        });
     }
 
     /** Returns null unless clients get the event at {@code position} unredacted. */
@@ -26,11 +41,19 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
         StoredEvent event = view.getRoom().getEvent(position);
         ShownEvent shown =
                 event.isAccepted() && !event.isMerge() ? view.showEvent(position, view.createDependencies()) : null;
-        return shown == null || shown.redaction() != null ? null : fromEvent(view.getRoom(), event, shown.localBody());
+        return shown == null || shown.redaction() != null ? null : fromEvent(view, event, shown.localBody());
     }
 
-    public static PushEvent fromInvite(EventBody body) {
-        return new PushEvent(renderBody(body), null, StateGraph.EMPTY_FRONTIER);
+    /** {@code strippedState} ends with the invite. */
+    public static PushEvent fromInvite(List<EventBody> strippedState) {
+        return new PushEvent(
+                renderBody(strippedState.getLast()),
+                null,
+                StateGraph.EMPTY_FRONTIER,
+                (type, stateKey) -> strippedState.stream()
+                        .filter(body -> type.equals(body.type()) && stateKey.equals(body.stateKey()))
+                        .findFirst()
+                        .orElse(null));
     }
 
     public String getSender() {
@@ -63,12 +86,8 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
     }
 
     private String readState(String type, String stateKey, String property) {
-        StateEvent event = room == null ? null : room.getCurrentState().get(type, stateKey);
-        return room == null || event == null
-                ? ""
-                : Contents.parseContent(room.getEvent(event.getPosition()).getBody())
-                        .path(property)
-                        .stringValue("");
+        EventBody body = state.findBody(type, stateKey);
+        return body == null ? "" : Contents.parseContent(body).path(property).stringValue("");
     }
 
     private static ObjectNode renderBody(EventBody body) {

@@ -1,18 +1,25 @@
 package org.dunmore.weft.server.client.pusher;
 
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Queues one notification for each invite to a room whose log this server does not follow. */
+/** Queues one notification for each invite, which may arrive from the inviter's server, in the room's log, or both. */
 final class InviteScanner {
     private static final String EVENT_IDS = "event_ids";
+
+    /** The number of remembered invites of a user besides those that the gateway lists. */
+    private static final int MAX_EARLIER_INVITES = 256;
 
     private final ServerContext context;
     private final Pushers pushers;
@@ -39,21 +46,29 @@ final class InviteScanner {
     }
 
     private void scanInvites(String userId) {
-        if (!context.commitGate().isStorageAvailable()) {
+        if (context.commitGate().isStorageAvailable()) {
+            queueInvites(userId, Map.of());
+        }
+    }
+
+    /** Queues each new one of the gateway's invites and of {@code loggedInvites}, which maps event IDs to rooms. */
+    void queueInvites(String userId, Map<String, RoomId> loggedInvites) {
+        Map<String, RoomId> invites = new LinkedHashMap<>(loggedInvites);
+        context.gateway()
+                .getInvites(userId)
+                .forEach(invite -> invites.put(invite.eventId().toString(), invite.roomId()));
+        ObjectNode row = Objects.requireNonNullElseGet(pushedInvites.find(userId), JsonFields::createObject);
+        Set<String> pushedIds = new LinkedHashSet<>(new JsonFields(row).getStrings(EVENT_IDS));
+        if (pushedIds.containsAll(invites.keySet())) {
             return;
         }
-        ObjectNode stored = Objects.requireNonNullElseGet(pushedInvites.find(userId), JsonFields::createObject);
-        Set<String> pushedIds = Set.copyOf(new JsonFields(stored).getStrings(EVENT_IDS));
-        ObjectNode row = JsonFields.createObject();
-        for (RoomGateway.RemoteInvite invite : context.gateway().getInvites(userId)) {
-            String eventId = invite.eventId().toString();
-            row.withArrayProperty(EVENT_IDS).add(eventId);
-            if (!pushedIds.contains(eventId)) {
-                sender.queueEvents(userId, invite.roomId(), List.of(), eventId);
+        invites.forEach((eventId, roomId) -> {
+            if (!pushedIds.remove(eventId)) {
+                sender.queueEvents(userId, roomId, List.of(), eventId);
             }
-        }
-        if (!row.equals(stored)) {
-            pushedInvites.put(row, userId);
-        }
+        });
+        Stream.concat(invites.keySet().stream(), pushedIds.stream().limit(MAX_EARLIER_INVITES))
+                .forEach(row.putArray(EVENT_IDS)::add);
+        pushedInvites.put(row, userId);
     }
 }

@@ -3,33 +3,50 @@ package org.dunmore.weft.server.client.pusher;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
+import java.util.function.Function;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
-import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.push.PushActions;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.push.PushRules;
-import org.dunmore.weft.server.client.render.ReadMarker;
 import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.client.unread.MessageIndex;
+import org.dunmore.weft.server.client.unread.ReadCheck;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Renders the requests of the Push Gateway API. It reads the event anew, so that no queue holds a redacted text. */
-record Notifications(ServerContext context, TimelineServices timeline) {
+record Notifications(ServerContext context, TimelineServices timeline, Function<Room, MessageIndex> messageIndexes) {
     static final String ID_ONLY_FORMAT = "event_id_only";
 
     /** ntfy and the platforms' services refuse a message of over 4,096 bytes. */
     private static final int MAX_BYTES_WITH_CONTENT = 3584;
 
-    /** Returns null if the event is now read, redacted or muted, or the user has left. */
+    /** Returns null unless the user is joined to a room that has the event. */
+    @Nullable
+    ReadCheck createReadCheck(String userId, RoomId roomId, EventId eventId) {
+        Room room = context.rooms().findRoom(roomId);
+        int position = room == null ? -1 : room.findPosition(eventId);
+        return room == null || position < 0 || room.getCurrentState().getMembership(userId) != Membership.JOIN
+                ? null
+                : new ReadCheck(
+                        timeline.userData(),
+                        timeline.views().getView(room),
+                        messageIndexes.apply(room),
+                        userId,
+                        position);
+    }
+
+    /** Returns null if the event is now redacted or muted, or the user has left. */
     @Nullable
     ObjectNode renderRequest(Pusher pusher, RoomId roomId, EventId eventId) {
         PushEvent event = findEvent(pusher.userId(), roomId, eventId);
@@ -87,7 +104,7 @@ record Notifications(ServerContext context, TimelineServices timeline) {
             return context.gateway().getInvites(userId).stream()
                     .filter(invite -> invite.eventId().equals(eventId))
                     .findAny()
-                    .map(invite -> PushEvent.fromInvite(invite.strippedState().getLast()))
+                    .map(invite -> PushEvent.fromInvite(invite.strippedState()))
                     .orElse(null);
         }
         RoomView view = timeline.views().getView(room);
@@ -97,19 +114,7 @@ record Notifications(ServerContext context, TimelineServices timeline) {
                 ? !timeline.userData().isInviteDeclined(userId, room)
                 : access.isJoined()
                         && position > requireNonNull(access.findLatestJoin()).getPosition()
-                        && access.canSee(position)
-                        && !isRead(userId, room, position);
+                        && access.canSee(position);
         return isDue ? PushEvent.readEvent(view, position) : null;
-    }
-
-    private boolean isRead(String userId, Room room, int position) {
-        Relation relation = Relation.fromBody(room.getEvent(position).getLocalBody());
-        int rootPosition = relation != null && relation.type().equals(Relation.THREAD)
-                ? room.findPosition(relation.parentId())
-                : -1;
-        int threadRoot = rootPosition < 0 ? ReadMarker.MAIN_TIMELINE : rootPosition;
-        return timeline.userData().getReadMarkers(userId, room, 0).stream()
-                .anyMatch(marker -> marker.position() >= position
-                        && (marker.threadRoot() == ReadMarker.UNTHREADED || marker.threadRoot() == threadRoot));
     }
 }

@@ -12,13 +12,16 @@ import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** For each pusher and room, the IDs of the events that its gateway has not accepted: the highlights, and the last other one. */
+/** For each pusher and room, the IDs of the events that its gateway has not accepted: the highlights, and the last other ones. */
 final class PendingPushes {
     /** Older highlights are dropped. */
     private static final int MAX_HIGHLIGHTS_PER_ROOM = 32;
 
+    /** Only the last one is sent. Its predecessor replaces it if it is redacted, read or muted first. */
+    private static final int MAX_OTHER_EVENTS_PER_ROOM = 8;
+
     private static final String HIGHLIGHT_IDS = "highlight_ids";
-    private static final String LAST_ID = "last_id";
+    private static final String OTHER_IDS = "other_ids";
 
     private final KeyValueStore store;
     private final JsonTable rows;
@@ -36,22 +39,27 @@ final class PendingPushes {
 
     void addEvents(Pusher.Key key, RoomId roomId, List<String> highlightIds, @Nullable String lastId) {
         JsonFields row = readRow(key, roomId);
-        List<String> allIds = Stream.concat(row.getStrings(HIGHLIGHT_IDS).stream(), highlightIds.stream())
-                .toList();
         writeRow(
                 key,
                 roomId,
-                allIds.stream().skip(Math.max(0, allIds.size() - MAX_HIGHLIGHTS_PER_ROOM)),
-                lastId != null ? lastId : row.findString(LAST_ID));
+                appendIds(row.getStrings(HIGHLIGHT_IDS), highlightIds, MAX_HIGHLIGHTS_PER_ROOM),
+                appendIds(
+                        row.getStrings(OTHER_IDS),
+                        lastId == null ? List.of() : List.of(lastId),
+                        MAX_OTHER_EVENTS_PER_ROOM));
     }
 
-    void removeEvent(Pusher.Key key, RoomId roomId, String eventId) {
+    /** With {@code isSent}, an event that is no highlight also removes the earlier ones of its kind. */
+    void removeEvent(Pusher.Key key, RoomId roomId, String eventId, boolean isSent) {
         JsonFields row = readRow(key, roomId);
+        List<String> otherIds = row.getStrings(OTHER_IDS);
         writeRow(
                 key,
                 roomId,
                 row.getStrings(HIGHLIGHT_IDS).stream().filter(id -> !id.equals(eventId)),
-                eventId.equals(row.findString(LAST_ID)) ? null : row.findString(LAST_ID));
+                otherIds.stream()
+                        .skip(isSent ? otherIds.indexOf(eventId) + 1 : 0)
+                        .filter(id -> !id.equals(eventId)));
     }
 
     @Nullable
@@ -61,11 +69,17 @@ final class PendingPushes {
 
     @Nullable
     String findLastId(Pusher.Key key, RoomId roomId) {
-        return readRow(key, roomId).findString(LAST_ID);
+        List<String> otherIds = readRow(key, roomId).getStrings(OTHER_IDS);
+        return otherIds.isEmpty() ? null : otherIds.getLast();
     }
 
     void deleteEvents(Pusher.Key key) {
         store.streamKeys(rows.encodeKey(key.toParts())).forEach(store::delete);
+    }
+
+    private static Stream<String> appendIds(List<String> oldIds, List<String> newIds, int maxCount) {
+        return Stream.concat(oldIds.stream(), newIds.stream())
+                .skip(Math.max(0, oldIds.size() + newIds.size() - maxCount));
     }
 
     private JsonFields readRow(Pusher.Key key, RoomId roomId) {
@@ -73,8 +87,9 @@ final class PendingPushes {
                 Objects.requireNonNullElseGet(rows.find(key.toParts(roomId.toString())), JsonFields::createObject));
     }
 
-    private void writeRow(Pusher.Key key, RoomId roomId, Stream<String> highlightIds, @Nullable String lastId) {
-        ObjectNode row = JsonFields.createObject().put(LAST_ID, lastId).removeNulls();
+    private void writeRow(Pusher.Key key, RoomId roomId, Stream<String> highlightIds, Stream<String> otherIds) {
+        ObjectNode row = JsonFields.createObject();
+        otherIds.forEach(id -> row.withArrayProperty(OTHER_IDS).add(id));
         highlightIds.forEach(id -> row.withArrayProperty(HIGHLIGHT_IDS).add(id));
         if (row.isEmpty()) {
             rows.delete(key.toParts(roomId.toString()));

@@ -1,11 +1,13 @@
 package org.dunmore.weft.server.client.pusher;
 
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.client.unread.MessageIndex;
 
 /** The part of the client API that alerts devices through push gateways (docs/push.md). */
 public final class PushApi {
@@ -17,6 +19,7 @@ public final class PushApi {
             SessionRouter routes,
             Devices devices,
             TimelineServices timeline,
+            Function<Room, MessageIndex> messageIndexes,
             Predicate<Room> awaitsKeys) {
         Pushers pushers = new Pushers(context, devices);
         new PusherEndpoints(pushers).addRoutes(routes);
@@ -24,9 +27,10 @@ public final class PushApi {
             return;
         }
         RoomGaps gaps = new RoomGaps(context);
-        PushSender sender = new PushSender(context, pushers, new Notifications(context, timeline), gaps, awaitsKeys);
-        context.feed().addConsumer("push", new PushScanner(timeline, pushers, sender, gaps));
+        PushSender sender = new PushSender(
+                context, pushers, new Notifications(context, timeline, messageIndexes), gaps, awaitsKeys);
         InviteScanner invites = new InviteScanner(context, pushers, sender);
+        context.feed().addConsumer("push", new PushScanner(timeline, pushers, sender, invites, gaps));
         context.eventLoop().execute(() -> {
             sender.resumeQueues();
             invites.startScanning();

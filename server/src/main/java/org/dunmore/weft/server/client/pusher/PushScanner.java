@@ -22,16 +22,18 @@ final class PushScanner implements FeedConsumer {
     private final TimelineServices timeline;
     private final Pushers pushers;
     private final PushSender sender;
+    private final InviteScanner invites;
     private final RoomGaps gaps;
     private final Map<RoomId, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /** The joined or invited users who have a pusher. */
     private record Members(int frontier, List<String> userIds) {}
 
-    PushScanner(TimelineServices timeline, Pushers pushers, PushSender sender, RoomGaps gaps) {
+    PushScanner(TimelineServices timeline, Pushers pushers, PushSender sender, InviteScanner invites, RoomGaps gaps) {
         this.timeline = timeline;
         this.pushers = pushers;
         this.sender = sender;
+        this.invites = invites;
         this.gaps = gaps;
         pushers.addChangeListener(_ -> membersByRoom.clear());
         timeline.rooms().addDeletionListener(room -> membersByRoom.remove(room.getId()));
@@ -73,7 +75,7 @@ final class PushScanner implements FeedConsumer {
         }
         for (Recipient recipient : recipients) {
             recipient.offerLastText(textPositions);
-            recipient.queueNotifications(sender);
+            recipient.queueNotifications(sender, invites);
         }
         return position;
     }

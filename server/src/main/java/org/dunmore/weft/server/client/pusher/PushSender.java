@@ -12,6 +12,8 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.WorkQueue;
+import org.dunmore.weft.server.client.unread.ReadCheck;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -75,6 +77,11 @@ final class PushSender {
         private final Pusher.Key key;
         private final Backoff backoff = new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
 
+        /** The check of {@link #checkedEventId}, between two of its slices. */
+        private @Nullable ReadCheck unfinishedCheck;
+
+        private String checkedEventId = "";
+
         PusherQueue(Pusher.Key key) {
             this.key = key;
         }
@@ -128,9 +135,23 @@ final class PushSender {
         }
 
         private void sendEvent(PushGateway gateway, Pusher pusher, RoomId roomId, String eventId) {
-            ObjectNode request = notifications.renderRequest(pusher, roomId, EventId.parse(eventId));
+            ReadCheck check = unfinishedCheck != null && eventId.equals(checkedEventId)
+                    ? unfinishedCheck
+                    : notifications.createReadCheck(key.userId(), roomId, EventId.parse(eventId));
+            checkedEventId = eventId;
+            unfinishedCheck =
+                    check == null || check.checkSlice(System.nanoTime() + WorkQueue.TURN_NANOS) ? null : check;
+            if (unfinishedCheck != null) {
+                roomIds.addFirst(roomId);
+                scheduleTurn(0);
+                return;
+            }
+            ObjectNode request = check != null && check.isRead()
+                    ? null
+                    : notifications.renderRequest(pusher, roomId, EventId.parse(eventId));
             if (request == null) {
-                finishEvent(roomId, eventId, PushGateway.Result.FINISHED);
+                pending.removeEvent(key, roomId, eventId, /* isSent= */ false);
+                scheduleTurn(0);
             } else {
                 var _ = gateway.postRequest(request, key.pushKey())
                         .thenAccept(result -> finishEvent(roomId, eventId, result));
@@ -147,7 +168,7 @@ final class PushSender {
             if (result == PushGateway.Result.REJECTED_KEY) {
                 pushers.deletePusher(key);
             }
-            pending.removeEvent(key, roomId, eventId);
+            pending.removeEvent(key, roomId, eventId, /* isSent= */ true);
             backoff.reset();
             scheduleTurn(0);
         }

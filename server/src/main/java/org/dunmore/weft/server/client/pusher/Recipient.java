@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.pusher;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Map;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
@@ -69,8 +70,14 @@ final class Recipient {
         }
     }
 
-    void queueNotifications(PushSender sender) {
-        if (lastPosition >= 0 || !highlightPositions.isEmpty()) {
+    void queueNotifications(PushSender sender, InviteScanner invites) {
+        if (lastPosition < 0 && highlightPositions.isEmpty()) {
+            return;
+        }
+        if (!access.isJoined()) {
+            invites.queueInvites(
+                    userId, Map.of(getEventId(startPosition), view.getRoom().getId()));
+        } else {
             sender.queueEvents(
                     userId,
                     view.getRoom().getId(),

@@ -24,6 +24,7 @@ import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ContainerNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Describes the rooms of a space: from this server's copy if it has a member, and otherwise by a query to another server. */
@@ -153,7 +154,7 @@ public final class SpaceRooms {
                     .limit(MAX_CHILD_EVENTS)
                     .forEach(event -> {
                         EventBody body = view.showContent(event.getPosition(), view.createDependencies())
-                                .body();
+                                .getVisibleBody();
                         if (body.content().length <= MAX_CHILD_BYTES) {
                             children.addObject()
                                     .put("state_key", event.getStateKey())
@@ -179,11 +180,23 @@ public final class SpaceRooms {
                         .put(
                                 "origin_server_ts",
                                 child.object().path("origin_server_ts").longValue(0))
-                        .set("content", child.getObject("content").object()))
+                        .set(
+                                "content",
+                                removeNestedValues(child.getObject("content").object())))
                 .sorted(CHILD_ORDER)
                 .limit(MAX_CHILDREN)
                 .forEach(description.putArray(CHILDREN)::add);
         return description;
+    }
+
+    /** A deeply nested value would make the whole answer to a query exceed the depth limit of JSON. */
+    private static ObjectNode removeNestedValues(ObjectNode content) {
+        content.forEach(value -> {
+            if (value instanceof ContainerNode<?> container) {
+                container.removeIf(JsonNode::isContainer);
+            }
+        });
+        return content;
     }
 
     private static String getOrder(ObjectNode child) {

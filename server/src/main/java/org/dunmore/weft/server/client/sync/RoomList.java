@@ -133,7 +133,7 @@ final class RoomList {
         return event == null
                 ? Json.MAPPER.missingNode()
                 : Contents.parseContent(view.showContent(event.getPosition(), view.createDependencies())
-                        .body());
+                        .getVisibleBody());
     }
 
     private @Nullable Entry findEntry(Room room) {

@@ -231,7 +231,9 @@ final class RoomUpdate {
     /** Adds the account data and receipts that were stamped after {@code streamPosition}. */
     void readUserData(long streamPosition) {
         UserDataSource userData = reader.services().userData();
-        if (streamPosition == userData.getStreamPosition()) {
+        // The client may show typing of which a rolled-back disk has no stamp, so it gets even an empty list.
+        boolean resetsTyping = streamPosition == 0 && heldEndPosition == Integer.MAX_VALUE;
+        if (streamPosition == userData.getStreamPosition() && !resetsTyping) {
             return;
         }
         String userId = reader.viewer().userId();
@@ -245,7 +247,7 @@ final class RoomUpdate {
                     ? userData.getReceiptEvent(userId, room, streamPosition)
                     : null;
             typingEvent = options.acceptsEphemeral("m.typing", RoomConfig.Extension.TYPING)
-                    ? userData.getTypingEvent(room, streamPosition)
+                    ? userData.getTypingEvent(room, resetsTyping ? -1 : streamPosition)
                     : null;
         }
     }

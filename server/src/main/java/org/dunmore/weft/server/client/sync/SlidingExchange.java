@@ -32,6 +32,9 @@ final class SlidingExchange implements SyncExchange {
     private final Map<String, Integer> listCounts = new LinkedHashMap<>();
     private final Map<Room, SyncOptions> optionsByRoom = new HashMap<>();
 
+    /** The rooms whose changes are read with less than was sent, so that a request for more must resend them. */
+    private final Map<RoomId, SlidingState.SentRoom> narrowedRooms = new HashMap<>();
+
     SlidingExchange(
             SyncServices services,
             SlidingConnections connections,
@@ -82,6 +85,12 @@ final class SlidingExchange implements SyncExchange {
                 progressByRoom.put(roomNumber, progress);
                 if (config != null) {
                     optionsByRoom.put(room, SyncOptions.fromConfig(config, !wasJoined));
+                    SlidingState.SentRoom sent = state.sentRooms().get(room.getId());
+                    if (sent != null && !config.coversConfig(sent.config())) {
+                        narrowedRooms.put(
+                                room.getId(),
+                                new SlidingState.SentRoom(config, sent.isDirect(), sent.descriptionHash()));
+                    }
                 }
             }
         }
@@ -113,7 +122,8 @@ final class SlidingExchange implements SyncExchange {
     public Response createResponse(SyncResponse sections, SyncToken token, boolean hasBacklog) {
         RoomList rooms = new RoomList(services, user);
         Map<RoomId, SlidingState.SentRoom> sentRooms =
-                sections.isEmpty() ? state.sentRooms() : new HashMap<>(state.sentRooms());
+                sections.isEmpty() && narrowedRooms.isEmpty() ? state.sentRooms() : new HashMap<>(state.sentRooms());
+        narrowedRooms.forEach(sentRooms::put);
         Stream.concat(sections.joinedRooms.stream(), sections.leftRooms.stream())
                 .map(RoomUpdate::toDelta)
                 .forEach(delta -> {

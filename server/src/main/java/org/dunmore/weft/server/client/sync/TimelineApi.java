@@ -23,6 +23,7 @@ import org.dunmore.weft.server.client.render.UserDataSource;
 import org.dunmore.weft.server.client.search.BlockFilters;
 import org.dunmore.weft.server.client.search.SearchEndpoint;
 import org.dunmore.weft.server.client.search.SearchIndexer;
+import org.dunmore.weft.server.client.unread.MessageIndex;
 import org.dunmore.weft.server.http.ContentCoding;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -156,6 +157,10 @@ public final class TimelineApi {
 
     public TimelineServices getServices() {
         return services;
+    }
+
+    public MessageIndex getMessageIndex(Room room) {
+        return registry.getRoom(room.getNumber()).messages();
     }
 
     public RoomView getView(Room room) {

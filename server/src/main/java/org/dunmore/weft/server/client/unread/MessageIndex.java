@@ -214,7 +214,7 @@ public final class MessageIndex {
         if (targetPosition >= 0) {
             block.redactionTargets.put(block.length, targetPosition);
         }
-        PushEvent pushEvent = PushEvent.fromEvent(room, event, body);
+        PushEvent pushEvent = PushEvent.fromEvent(view, event, body);
         PushRules.Outcome outcome =
                 PushRules.PREDEFINED.evaluateRules(pushEvent, null).outcome();
         IntList mentions = listMentions(pushEvent, outcome);
@@ -275,7 +275,7 @@ public final class MessageIndex {
         return isMessageType(event.getType())
                 || event.getType().equals(EventTypes.REDACTION)
                 || rules.selectForRoom(room.getId())
-                                .evaluateRules(PushEvent.fromEvent(room, event, event.getLocalBody()), userId)
+                                .evaluateRules(PushEvent.fromEvent(view, event, event.getLocalBody()), userId)
                                 .outcome()
                         != PushRules.Outcome.NONE;
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.graph.Room;
@@ -45,6 +46,7 @@ public final class TypingUsers {
         this.stream = stream;
         this.changeListener = changeListener;
         context.rooms().addDeletionListener(stampsByRoom::remove);
+        context.feed().addStateListener(this::removeFormerMembers);
     }
 
     /** Ends the typing from before this start. Call it once, when {@code changeListener} can run. */
@@ -89,6 +91,15 @@ public final class TypingUsers {
                 .limit(MAX_LISTED_USERS)
                 .forEach(event.putObject("content").putArray("user_ids")::add);
         return JsonFields.serializeValue(event);
+    }
+
+    private void removeFormerMembers(Room room) {
+        for (String userId :
+                List.copyOf(timersByRoom.getOrDefault(room, Map.of()).keySet())) {
+            if (room.getCurrentState().getMembership(userId) != Membership.JOIN) {
+                setTyping(room, userId, 0);
+            }
+        }
     }
 
     private void setTyping(Room room, String userId, int timeoutMillis) {

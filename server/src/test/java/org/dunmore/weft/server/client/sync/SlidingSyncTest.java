@@ -124,6 +124,21 @@ class SlidingSyncTest extends TwoServerRoom {
     }
 
     @Test
+    void descriptionHasNoRedactedName() {
+        creator.setLevel(room, bob, 50);
+        healServers();
+        List<EventId> eventIds = List.of(
+                bob.setState(room, "m.room.name", "", "{'name':'secret'}"),
+                bob.setState(room, EventTypes.MEMBER, bob.id(), "{'membership':'join','displayname':'secret'}"));
+        healServers();
+        assertThat(client.syncRoom(room).get("name").stringValue()).isEqualTo("secret");
+        eventIds.forEach(eventId -> creator.redactEvent(room, eventId));
+        JsonNode delta = client.syncRoom(room);
+        assertThat(delta.path("name").isNull()).isTrue();
+        assertThat(delta.path("heroes").toString()).contains(bob.id()).doesNotContain("secret");
+    }
+
+    @Test
     void filtersSelectRooms() {
         RoomId encrypted = alice.createRoom();
         RoomId parent = alice.createRoom();
