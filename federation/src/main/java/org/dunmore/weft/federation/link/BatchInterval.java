@@ -50,6 +50,7 @@ public final class BatchInterval {
         return switch (message) {
             case Message.Announce announce -> announce.chainLengths().isEmpty();
             case Message.TransactionTags tags -> tags.action() == Message.TagAction.STORE;
+            case Message.Link link -> link.mode() == Message.LinkMode.NONE;
             case Message.Presence _, Message.RoomDigests _ -> true;
             default -> false;
         };

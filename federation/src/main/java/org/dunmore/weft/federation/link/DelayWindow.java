@@ -31,6 +31,7 @@ final class DelayWindow {
     private static final int BACKLOG_PER_INITIAL_BYTE = 32;
     private static final int MIN_GRANTS_PER_WINDOW = 4;
     private static final int MAX_GRANTS_PER_WINDOW = 6;
+    private static final int SMALL_GRANT_PACKET_COUNT = 4;
     private static final int MIN_TARGET_MILLIS = 50;
     private static final int MIN_ESTIMATE_COUNT = 3;
     private static final double PACING_GAIN = 1.25;
@@ -74,6 +75,10 @@ final class DelayWindow {
     private int windowBytes;
     private long linkRoundTripMillis;
     private long targetMillis;
+
+    /** An upper bound on the time that the link needs for one packet. */
+    private double packetMillis = Double.POSITIVE_INFINITY;
+
     private boolean starting = true;
     private int lateSampleCount;
     private long lastQueuedMillis = Scheduler.DISTANT_PAST;
@@ -107,7 +112,9 @@ final class DelayWindow {
                 PACING_GAIN * linkRoundTripMillis / Math.max(1, targetMillis),
                 MIN_GRANTS_PER_WINDOW,
                 MAX_GRANTS_PER_WINDOW);
-        return (int) Math.max(1, Math.round(windowBytes / grantCount / PACKET_BYTES)) * PACKET_BYTES;
+        // A small share of a link needs no small grants, unless the link itself is slow.
+        int minPacketCount = Math.clamp((long) (targetMillis / (2 * packetMillis)), 1, SMALL_GRANT_PACKET_COUNT);
+        return (int) Math.max(minPacketCount, Math.round(windowBytes / grantCount / PACKET_BYTES)) * PACKET_BYTES;
     }
 
     /** Returns this server's share of the link, or infinity until the window has filled the link. */
@@ -140,6 +147,9 @@ final class DelayWindow {
     void recordSample(Sample sample, long now) {
         long roundTripMillis = sample.roundTripMillis;
         targetMillis = MIN_TARGET_MILLIS + sample.minRoundTripMillis / 3;
+        if (sample.burstBytes >= PACKET_BYTES) {
+            packetMillis = Math.min(packetMillis, (1.0 + sample.burstDelayMillis) * PACKET_BYTES / sample.burstBytes);
+        }
         long delayMillis = removeLossDelay(sample);
         baselineMillis = Math.min(baselineMillis, delayMillis);
         if (now < drainSamplesEndMillis) {

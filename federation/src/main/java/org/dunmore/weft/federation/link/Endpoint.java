@@ -4,6 +4,11 @@ import org.dunmore.weft.federation.wire.LinkMessage;
 
 /** What scheduling needs from this server's end of one connection. */
 public interface Endpoint {
+    /** Returns whether a site of {@code serverCount} schedules both directions of its link to one of {@code otherCount}. */
+    static boolean isSmallerSite(int serverCount, int otherCount) {
+        return Math.max(3, 2 * serverCount) <= otherCount;
+    }
+
     boolean isOverWan();
 
     /** Returns whether the peer has {@link LinkMessage#FEATURE}. */

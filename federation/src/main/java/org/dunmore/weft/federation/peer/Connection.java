@@ -599,12 +599,12 @@ public final class Connection {
 
         @Override
         public boolean isPeerSiteSmaller() {
-            return 2 * owner.getSiteSize(peer) < owner.getOwnSiteSize();
+            return Endpoint.isSmallerSite(owner.getSiteSize(peer), owner.getOwnSiteSize());
         }
 
         @Override
         public boolean isOwnSiteSmaller() {
-            return 2 * owner.getOwnSiteSize() < owner.getSiteSize(peer);
+            return Endpoint.isSmallerSite(owner.getOwnSiteSize(), owner.getSiteSize(peer));
         }
 
         @Override
