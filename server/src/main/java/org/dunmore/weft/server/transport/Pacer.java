@@ -14,6 +14,7 @@ final class Pacer {
     /** A peer with a shorter round trip is on the local network, to which the stated rates do not apply. */
     private static final int MIN_DISTANT_ROUND_TRIP_MICROS = 20_000;
 
+    private static final int MIN_FULL_PACKET_BYTES = 1200;
     private static final int CHECKS_PER_ROUND_TRIP = 40;
     private static final int MIN_CHECK_MICROS = 1000;
 
@@ -85,6 +86,14 @@ final class Pacer {
             policy.startProbe(TcpInfo.read(channel), getNowMicros());
             sink.flushFrames();
             scheduleRelease(0);
+        }
+    }
+
+    /** Has a burst from a distant peer acknowledged in pairs, which spares a thin uplink. */
+    void recordRead(int byteCount) {
+        boolean isSinglePacket = byteCount >= MIN_FULL_PACKET_BYTES && byteCount < 2 * MIN_FULL_PACKET_BYTES;
+        if (isSinglePacket && roundTripMicros >= MIN_DISTANT_ROUND_TRIP_MICROS && channel.isOpen()) {
+            TcpOptions.delayAcknowledgements(channel);
         }
     }
 

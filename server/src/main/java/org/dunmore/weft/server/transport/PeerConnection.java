@@ -186,6 +186,9 @@ final class PeerConnection extends ChannelInboundHandlerAdapter implements Pacer
             throw new SSLException(outbound ? "peer sent data outside TLS" : "too many handshakes from its address");
         }
         ByteBuf input = (ByteBuf) message;
+        if (pacer != null) {
+            pacer.recordRead(input.readableBytes());
+        }
         List<byte[]> frames = codec.decodeFrames(input.internalNioBuffer(input.readerIndex(), input.readableBytes()));
         writer.flushQueue();
         ServerCertificate peer = codec.getPeer();

@@ -80,6 +80,11 @@ public final class TcpOptions {
         channel.config().setOption(ChannelOption.SO_RCVBUF, 1);
     }
 
+    /** After a pause, Linux would acknowledge each of the next 16 packets. The setting lasts until the next pause. */
+    static void delayAcknowledgements(Channel channel) {
+        channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    }
+
     static void limitPacingRate(Channel channel, double bytesPerSecond) {
         channel.config()
                 .setOption(MAX_PACING_RATE, bytesPerSecond < Integer.MAX_VALUE ? (int) Math.ceil(bytesPerSecond) : -1);
