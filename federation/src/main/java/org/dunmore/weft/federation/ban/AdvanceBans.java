@@ -17,8 +17,10 @@ import org.dunmore.weft.core.crypto.Ed25519;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventCodec;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.PendingRestrictions;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.peer.Directory;
@@ -55,11 +57,17 @@ public final class AdvanceBans implements PullTopic {
     private final EventCodec codec = new EventCodec();
     private final Map<RoomId, Gap> gaps = new HashMap<>();
 
+    /** The members that were answered since a room's last ban. They get one notice of its next. */
+    private final Map<RoomId, Set<PullTarget>> subscribersByRoom = new HashMap<>();
+
     /** The advance bans of one room, and the servers with which they were exchanged. */
     private static final class Gap {
         final Map<String, SignedBan> bansByTarget = new LinkedHashMap<>();
         final Set<PullTarget> sources = new LinkedHashSet<>();
         final Set<PullTarget> requesters = new LinkedHashSet<>();
+
+        /** The length of each source's log at its last answer. */
+        final Map<PullTarget, Integer> cursorsBySource = new HashMap<>();
     }
 
     public AdvanceBans(NodeContext context, Directory directory, Replicator replicator, Pulls pulls) {
@@ -72,6 +80,8 @@ public final class AdvanceBans implements PullTopic {
     public void startPulling() {
         pulls.addTopic(PullSubject.BANS, this);
         context.rooms().addAppendListener(room -> findGap(room.getId()));
+        context.rooms().addTypeListener(EventTypes.MEMBER, this::notifySubscribers);
+        context.rooms().addDeletionListener(room -> subscribersByRoom.remove(room.getId()));
     }
 
     /** Returns the sender of a ban of {@code userId} that is on its way to {@code room}, or null. */
@@ -95,10 +105,12 @@ public final class AdvanceBans implements PullTopic {
     public byte @Nullable [] createRequest(PullTarget source) {
         RoomReplica replica = replicator.findReplica(source.roomId());
         int maxCount = replica == null ? 0 : replica.getPendingEventCount() / PENDING_EVENTS_PER_BAN;
-        return maxCount == 0
+        Gap gap = gaps.get(source.roomId());
+        return maxCount == 0 || gap == null
                 ? null
                 : new ByteWriter()
                         .writeVarint(Math.min(maxCount, MAX_BAN_COUNT))
+                        .writeVarint(gap.cursorsBySource.getOrDefault(source, 0))
                         .toByteArray();
     }
 
@@ -111,11 +123,22 @@ public final class AdvanceBans implements PullTopic {
     @Override
     public byte[] answerRequest(PullTarget requester, ByteReader request) {
         int maxCount = request.readVarint(MAX_BAN_COUNT, "ban count");
+        int cursor = request.readVarint(Integer.MAX_VALUE, "cursor");
         Room room = context.rooms().findRoom(requester.roomId());
-        List<SignedBan> bans = room == null || room.isWithheldFrom(requester.serverName())
-                ? List.of()
-                : streamBans(room, requester).limit(maxCount).toList();
+        if (room == null || room.isWithheldFrom(requester.serverName())) {
+            return encodeAnswer(0, List.of());
+        }
+        boolean isMember = room.getServers().isJoined(requester.serverName());
+        if (isMember) {
+            subscribersByRoom.computeIfAbsent(room.getId(), _ -> new LinkedHashSet<>()).add(requester);
+        }
+        return encodeAnswer(
+                isMember ? room.getLength() : 0, streamBans(room, requester, cursor).limit(maxCount).toList());
+    }
+
+    private byte[] encodeAnswer(int cursor, List<SignedBan> bans) {
         return new ByteWriter()
+                .writeVarint(cursor)
                 .writeList(bans, (ban, out) -> ban.write(out, codec))
                 .toByteArray();
     }
@@ -127,6 +150,7 @@ public final class AdvanceBans implements PullTopic {
         if (gap == null || room == null) {
             return false;
         }
+        gap.cursorsBySource.put(source, answer.readVarint(Integer.MAX_VALUE, "cursor"));
         boolean hasNewBan = false;
         for (SignedBan ban : answer.readList(MAX_BAN_COUNT, "ban count", in -> SignedBan.read(in, codec))) {
             if (gap.bansByTarget.size() < MAX_BAN_COUNT
@@ -147,6 +171,15 @@ public final class AdvanceBans implements PullTopic {
             gap.requesters.forEach(requester -> pulls.notifyChange(PullSubject.BANS, requester));
         }
         return false;
+    }
+
+    private void notifySubscribers(Room room, StoredEvent memberEvent) {
+        Set<PullTarget> subscribers = subscribersByRoom.get(room.getId());
+        if (subscribers != null && PendingRestrictions.parseMembership(memberEvent.getBody()) == Membership.BAN) {
+            subscribersByRoom.remove(room.getId());
+            context.scheduler()
+                    .runAfterSync(() -> subscribers.forEach(target -> pulls.notifyChange(PullSubject.BANS, target)));
+        }
     }
 
     /** Returns the room's gap, which starts once enough events are pending. */
@@ -180,12 +213,13 @@ public final class AdvanceBans implements PullTopic {
         schedulePoll(replica, gap);
     }
 
-    /** Streams the advance bans, and then the state's, newest first. A server without a joined user gets only those of its users. */
-    private Stream<SignedBan> streamBans(Room room, PullTarget requester) {
+    /** Streams the advance bans, and then the state's from position {@code cursor} on, newest first. A server without a joined user gets only those of its users. */
+    private Stream<SignedBan> streamBans(Room room, PullTarget requester, int cursor) {
         boolean isMember = room.getServers().isJoined(requester.serverName());
         List<Integer> positions = new ArrayList<>();
         room.getCurrentState().forEach(event -> {
             if (event.getMembership() == Membership.BAN
+                    && event.getPosition() >= cursor
                     && (isMember || Identifiers.isUserOfServer(event.getStateKey(), requester.serverName()))) {
                 positions.add(event.getPosition());
             }

@@ -47,6 +47,18 @@ class AdvanceBanTest {
     }
 
     @Test
+    void bansThatAreWrittenDuringTheHealActBeforeItsEnd() {
+        fixture.getNetwork().healNetwork();
+        for (int target : new int[] {3, 4}) {
+            awaitLength(target, fixture.getRoom(target).getLength() + 2000);
+            fixture.setMembership(MODERATOR, target, "ban");
+            awaitLength(target, fixture.getRoom(target).getLength() + 5000);
+
+            assertThat(findBanSender(target)).isEqualTo(fixture.getUser(MODERATOR).id());
+        }
+    }
+
+    @Test
     void demotionOfItsSenderEndsAnAdvanceBan() {
         fixture.setMembership(MODERATOR, TARGET, "ban");
         receiveHalfOfBacklog(TARGET);
@@ -81,8 +93,12 @@ class AdvanceBanTest {
 
     private void receiveHalfOfBacklog(int index) {
         fixture.getNetwork().healNetwork();
+        awaitLength(index, 10_000);
+    }
+
+    private void awaitLength(int index, int eventCount) {
         simulation.runUntil(
-                () -> fixture.getRoom(index).getLength() > 10_000,
+                () -> fixture.getRoom(index).getLength() > eventCount,
                 Simulation.CONVERGENCE_MILLIS,
                 () -> "the backlog has not arrived");
         assertThat(fixture.getMembership(index, index)).isEqualTo(Membership.JOIN);
