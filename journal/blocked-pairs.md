@@ -18,6 +18,12 @@ Only the third rejected option was built. Three servers converge within 60 s of 
 Relayed gaps first competed with the heal on the camps' uplinks: simulated `camps` took 116 s against 103. Waiting for the relay's own heal gave 128 s. With both ends waiting while a link is full it takes 104 s,
 and its `alert` rooms 26 s against 16, for a reason that is not traced. Each figure is of one run.
 
+## Real servers, and the previous release
+
+With three real servers, a blocked pair converged after 24 s, also through a relay of 1b6777a5. After a kill of the relay or an end it took 3 to 27 s, and the reconnection after 5 minutes delayed a message by 2 s.
+But a pair whose lower-ranked end ran 1b6777a5 was still apart after 120 s, because only that end was to ask. A side's top server now also asks for absent members that may run an earlier release.
+Asking for all absent members would double the searches of every cut. Large rooms are left out, because a member usually bridges them and they have many peers of unknown release.
+
 ## The search of a metered server behind NAT
 
 The same rule does not help there: that server has no connection through which to ask. But its urgent budget repeated the first two candidates, and relayed dials paid for SYNs that they never sent.

@@ -236,10 +236,22 @@ public final class TreeDissemination implements Dissemination {
         lengthAtLastUpdate = replica.getRoom().getLength();
     }
 
-    /** The top server of a side that no member connects to the rest asks for a relay to its first candidates. */
+    /**
+     * The top server of a side that no member connects to the rest asks for a relay to its first candidates. Earlier
+     * releases do not, so in a small room it also asks for one to their absent servers.
+     */
     private void requestRelays() {
-        if (!selector.hasParent()
-                && bridgeFinder.getBridge() == null
+        if (selector.hasParent()) {
+            return;
+        }
+        if (!topology.isLargeRoom()) {
+            replica.getMembers().stream()
+                    .filter(member -> !indirectPresence.hasPath(member))
+                    .filter(peers.getDirectory()::mayRunEarlierRelease)
+                    .limit(MAX_RELAYED_CANDIDATE_COUNT)
+                    .forEach(dials::requestRelay);
+        }
+        if (bridgeFinder.getBridge() == null
                 && topology.getCandidates().stream().noneMatch(indirectPresence::hasPath)) {
             topology.getCandidates().stream().limit(MAX_RELAYED_CANDIDATE_COUNT).forEach(dials::requestRelay);
         }

@@ -26,6 +26,7 @@ import org.dunmore.weft.federation.wire.Descriptor;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
 import org.dunmore.weft.federation.wire.Message.DirectorySummary;
+import org.dunmore.weft.federation.wire.Release;
 import org.jspecify.annotations.Nullable;
 
 /** The descriptors and revocations of the whole federation, reconciled by gossip. */
@@ -128,6 +129,11 @@ public final class Directory {
     /** Returns a number that changes with every descriptor. */
     public int getVersion() {
         return version;
+    }
+
+    /** Returns false if {@code peer} has signed a status report, or its last handshake named this release. */
+    public boolean mayRunEarlierRelease(Peer peer) {
+        return !peer.reporting && !Release.CURRENT.equals(peer.release);
     }
 
     /** Throws {@link MalformedDataException} unless the root key signed {@code revocation}. */

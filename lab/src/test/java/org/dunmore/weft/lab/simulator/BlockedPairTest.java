@@ -9,6 +9,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.relay.Relays;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.RelayMessage;
+import org.dunmore.weft.federation.wire.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,34 @@ class BlockedPairTest {
         simulation.runFor(320_000);
         assertThat(relays.findRelayName(firstName)).isNull();
         assertThat(fixture.exchangeMessages(roomId, firstIndex, secondIndex)).isLessThan(1000);
+    }
+
+    /** Server 1 stands for 0.3.0, which seeks no relay. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, false", "2, 1, false", "2, 1, true"})
+    void roomWithAServerOfAnEarlierReleaseConvergesThroughARelay(int topIndex, int lowerIndex, boolean restarts) {
+        TreeFixture fixture = new TreeFixture("abcaaaaa");
+        List.of("ab", "ac", "bc").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
+        Simulation simulation = fixture.simulation;
+        Fixture.rewriteMessages(simulation.getServer(1), message -> switch (message) {
+            case Message.Hello hello -> new Message.Hello(hello.features(), hello.siteName(), hello.run(), new Release(0, 3, 0));
+            case Message.Relay(RelayMessage.Watch(String name)) -> new Message.Relay(new RelayMessage.Unwatch(name));
+            default -> message;
+        });
+        fixture.startServers();
+        RoomId roomId = fixture.createRankedRoom(topIndex, lowerIndex);
+        simulation.runFor(300_000);
+
+        fixture.cutSites("b", "c");
+        if (restarts) {
+            simulation.getServer(2).kill();
+            simulation.getServer(2).start();
+        }
+
+        for (int round = 0; round < 40; round++) {
+            assertThat(fixture.exchangeMessages(roomId, 1, 2)).isLessThan(Simulation.CONVERGENCE_MILLIS);
+            simulation.runFor(20_000);
+        }
     }
 
     @Test
