@@ -63,6 +63,11 @@ final class ReceiptChannel {
         isDigestQueued = true;
     }
 
+    /** Makes the next comparison send a digest even if it is unchanged. */
+    void clearSentDigest() {
+        sentDigest = 0;
+    }
+
     /** Repeats the comparison later, after a message that this server could not accept yet. */
     void scheduleRetry(long now) {
         if (retryDueMillis == Scheduler.NEVER) {
@@ -96,7 +101,7 @@ final class ReceiptChannel {
     ReceiptMessage takeMessage(Scheduler scheduler) {
         if (retryDueMillis <= scheduler.getNow()) {
             retryDueMillis = Scheduler.NEVER;
-            sentDigest = 0;
+            clearSentDigest();
             isDigestQueued = true;
             isInventoryQueued = true;
         }

@@ -230,6 +230,10 @@ public final class ReceiptExchange implements ReceiptGate {
                 }
             }
             for (ReceiptChannel channel : channelsByConnectionId.values()) {
+                if (!mayExchange(channel)) {
+                    // A server that has left may delete the room with its receipts, and join again.
+                    channel.clearSentDigest();
+                }
                 boolean wasEager = channel.isEager;
                 channel.isEager = eagerChannels.contains(channel);
                 if (channel.isEager && !wasEager) {

@@ -2,11 +2,13 @@ package org.dunmore.weft.lab.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -146,6 +148,23 @@ class RoomTombstoneTest {
         assertThat(server.getNode().getRecovery().getStatus().recovering()).isFalse();
         assertThat(server.isJoined(fixture.roomId())).isFalse();
         rejoinAndAssertOneChain();
+    }
+
+    @Test
+    void rejoinRestoresTheUnchangedReadReceipts() {
+        String readerId = fixture.getUser(0).id();
+        SimulatedServer reader = fixture.getServer(0);
+        List<ReadRange> ranges = List.of(new ReadRange(1, true, List.of(ownMessage)));
+        fixture.awaitEvent(0, ownMessage);
+        reader.getProcess().runTask(() -> reader.getNode().getReceipts().publishReceipt(fixture.getRoom(0), readerId, ranges));
+        // A second room keeps the connections open.
+        simulation.createRoom(simulation.getServers());
+        simulation.runFor(120_000);
+        leaveAndDelete();
+
+        rejoinAndAssertOneChain();
+
+        assertThat(server.getNode().getReceipts().findReceipt(fixture.getRoom(2), readerId)).isNotNull();
     }
 
     private static Simulation createSimulation() {
