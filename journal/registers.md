@@ -122,7 +122,7 @@ The guess had been one fault around `users_default`. There were seven. `Register
 | A demoted user's fork was overridden, and so authorized others, before the ban of that user was decided | An operation is overridden only at its final level |
 | An overridden promotion authorized although the lower level before it won the register | The third condition of *overridable* |
 
-The other 2 of the 6 were errors of the property: the sender reached the raised threshold on both sides. It now exempts exactly that.
+The other 2 of the 6 were errors of the property: the sender reached the raised threshold on both sides. The counts above exempt exactly that. The test has no such exemption, because its seeds need none.
 
 Skipping every undecided write that does not stand was simpler to state. But each revocation then requeued all operations on the users whose levels its target had set:
 `RegisterBenchmark 20000 GAP` counted 605 ms, against 275 without those notices and 213 under the first rules. Now they are sent only if a default reaches the level of the write.

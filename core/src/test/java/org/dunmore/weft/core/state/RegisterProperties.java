@@ -134,25 +134,9 @@ final class RegisterProperties {
             boolean isDemoted = concurrent.stream()
                     .anyMatch(other -> other.isEntry()
                             && !other.sender().equals(change.sender())
-                            && !ancestors.applyChange(other).permitsSender(change)
-                            && !reachesThreshold(node, other, ancestors, concurrent));
+                            && !ancestors.applyChange(other).permitsSender(change));
             recordViolation(isRemoved || (isSupported && isDemoted), Property.REVOCATION, node);
         }
-    }
-
-    /** Returns whether the sender of {@code node} reached {@code threshold} on its own side, and by a valid concurrent promotion too. */
-    private boolean reachesThreshold(
-            Node node, RegisterChange threshold, RegisterValues ancestors, List<RegisterChange> concurrent) {
-        RegisterChange change = node.changes().getFirst();
-        RoomState before = history.graph.getState(history.graph.getEvent(node.index()).frontierBefore);
-        return threshold.kind() == Kind.THRESHOLD
-                && before.getPowerLevels().getUserLevel(change.sender()) >= (Integer) threshold.value()
-                && concurrent.stream()
-                        .filter(other -> other.kind() == Kind.LEVEL)
-                        .anyMatch(promotion -> ancestors
-                                .applyChange(threshold)
-                                .applyChange(promotion)
-                                .permitsSender(change));
     }
 
     private void checkLoss(Node node, RegisterValues healed) {
