@@ -13,4 +13,7 @@ A relay can forge no ban, and can already withhold one. A moderator's hostile se
 
 **Result.** Twelve real servers in two sites, 2 Mbit/s and 600 ms, 100,000 events a side, one run on a loaded host: all four applicable bans acted about 3.9 s after the cut ended, by the servers' logs. The heal took 19.9 s.
 
-**Not covered.** Kicks, demotions and seals; bans that are written during the heal; bans by a user whom the backlog promotes; reading; and `/state`, which lags as before.
+**Bans during the heal.** Each source was first asked once. On two real servers at 320 kbit/s, a user who was banned 20 s into the heal still sent 35 s later. Polling, or a notice alone, would repeat an answer of up to 1% of the gap
+for each ban. So a source sends one notice after each answer, and a cursor limits the next answer to the new bans.
+
+**Not covered.** Kicks, demotions and seals; bans by a user whom the backlog promotes; reading; and `/state`, which lags as before.

@@ -30,6 +30,10 @@ All in the simulator, with 400 servers that start at once and share no room.
 
 The shared budget failed because a poll is paid when its offer arrives. A seed had 400 polls open, all were answered, and the debt stopped it for hours while it regarded itself as up to date.
 
+**False outages after a first start.** Being up to date with one neighbor says nothing of that neighbor's own backlog. With 5 sites of 80 (seed 2), up to 14,879 of 160,000 entries showed a running server as unreachable, for 170 s.
+Three quarters of them had been reachable before, so exempting servers without any contact would not do. An outage now needs 5 minutes while first reports arrive, which leaves none. Each server has one first report, so a hostile one cannot prolong that.
+With 200 sites, a wave of parent changes after 130 s gave 4 false entries for 20 s, which this does not address.
+
 **Cost to heals.** Simulated, seeds 1 to 3, without and with reports: `lone-camp` 15.4, 26.1, 21.7 s and 24.1, 18.5, 24.1 s; `unequal-links` 12.4, 12.4, 11.8 s and 11.6, 12.6, 12.4 s.
 The seeds differ more than the two settings. The median idle traffic rose by 0 to 370 bit/s.
 

@@ -130,10 +130,13 @@ public final class AdvanceBans implements PullTopic {
         }
         boolean isMember = room.getServers().isJoined(requester.serverName());
         if (isMember) {
-            subscribersByRoom.computeIfAbsent(room.getId(), _ -> new LinkedHashSet<>()).add(requester);
+            subscribersByRoom
+                    .computeIfAbsent(room.getId(), _ -> new LinkedHashSet<>())
+                    .add(requester);
         }
         return encodeAnswer(
-                isMember ? room.getLength() : 0, streamBans(room, requester, cursor).limit(maxCount).toList());
+                isMember ? room.getLength() : 0,
+                streamBans(room, requester, cursor).limit(maxCount).toList());
     }
 
     private byte[] encodeAnswer(int cursor, List<SignedBan> bans) {

@@ -30,6 +30,9 @@ final class ContactGraph {
     /** After a start, directory links are dialed within this time. */
     private static final long START_MILLIS = 45_000;
 
+    /** The longest time for which the first reports of new servers delay the confirmation of an outage. */
+    private static final long MAX_DISCOVERY_DELAY_MILLIS = 300_000;
+
     private record Vertex(Peer peer, Report.Header header, StatusReport status) {}
 
     /** A time without a chain of links, from the monotonic {@code startMillis}. */
@@ -44,6 +47,10 @@ final class ContactGraph {
     private final long firstConfirmationMillis;
     private Set<String> connectedNames = Set.of();
     private boolean outdated;
+    private int loadedReportCount;
+
+    /** While first reports of servers arrive, the reports that link them may still be queued at other servers. */
+    private long discoveryEndMillis;
 
     ContactGraph(NodeContext context, PeerManager peers, ReportStore store) {
         this.context = context;
@@ -60,6 +67,10 @@ final class ContactGraph {
     }
 
     void loadReport(int index) {
+        if (index >= loadedReportCount) {
+            loadedReportCount = index + 1;
+            discoveryEndMillis = context.scheduler().getNow() + START_MILLIS;
+        }
         Report.Header header = store.getHeader(index);
         ServerCertificate certificate = store.findCertificate(header.id());
         if (certificate != null) {
@@ -105,9 +116,9 @@ final class ContactGraph {
             }
         }
         if (isUpToDate && now >= firstConfirmationMillis) {
-            outagesByName.replaceAll((name, outage) -> outage.confirmed || now - outage.startMillis < REPAIR_MILLIS
-                    ? outage
-                    : confirmOutage(name, outage));
+            long delayMillis = now < discoveryEndMillis ? MAX_DISCOVERY_DELAY_MILLIS : REPAIR_MILLIS;
+            outagesByName.replaceAll((name, outage) ->
+                    outage.confirmed || now - outage.startMillis < delayMillis ? outage : confirmOutage(name, outage));
         }
     }
 

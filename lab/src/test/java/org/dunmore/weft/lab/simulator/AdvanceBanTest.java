@@ -54,7 +54,8 @@ class AdvanceBanTest {
             fixture.setMembership(MODERATOR, target, "ban");
             awaitLength(target, fixture.getRoom(target).getLength() + 5000);
 
-            assertThat(findBanSender(target)).isEqualTo(fixture.getUser(MODERATOR).id());
+            assertThat(findBanSender(target))
+                    .isEqualTo(fixture.getUser(MODERATOR).id());
         }
     }
 

@@ -74,7 +74,8 @@ class BlockedPairTest {
         List.of("ab", "ac", "bc").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
         Simulation simulation = fixture.simulation;
         Fixture.rewriteMessages(simulation.getServer(1), message -> switch (message) {
-            case Message.Hello hello -> new Message.Hello(hello.features(), hello.siteName(), hello.run(), new Release(0, 3, 0));
+            case Message.Hello hello ->
+                new Message.Hello(hello.features(), hello.siteName(), hello.run(), new Release(0, 3, 0));
             case Message.Relay(RelayMessage.Watch(String name)) -> new Message.Relay(new RelayMessage.Unwatch(name));
             default -> message;
         });

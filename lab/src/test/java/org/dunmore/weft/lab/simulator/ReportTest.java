@@ -57,6 +57,23 @@ class ReportTest {
     }
 
     @Test
+    void noServerShowsAsUnreachableAfterASimultaneousFirstStart() {
+        ReportFixture fixture = new ReportFixture(1, 2, 64);
+        fixture.simulation.startServers();
+
+        fixture.waitUntil(
+                () -> {
+                    fixture.servers.forEach(observer -> assertThat(observer.getNode()
+                                    .getReports()
+                                    .getServersByName()
+                                    .values())
+                            .noneMatch(report -> report.contact() == Contact.UNREACHABLE));
+                    return fixture.hasContact(fixture.servers, fixture.servers, Contact.REACHABLE);
+                },
+                IDLE_MILLIS);
+    }
+
+    @Test
     void lastReportAndContactOfAStoppedServerSurviveARestartOfTheObserver() {
         ReportFixture fixture = startCamps();
         SimulatedServer observer = fixture.servers.getFirst();

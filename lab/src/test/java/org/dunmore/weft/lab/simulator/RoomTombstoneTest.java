@@ -156,7 +156,8 @@ class RoomTombstoneTest {
         SimulatedServer reader = fixture.getServer(0);
         List<ReadRange> ranges = List.of(new ReadRange(1, true, List.of(ownMessage)));
         fixture.awaitEvent(0, ownMessage);
-        reader.getProcess().runTask(() -> reader.getNode().getReceipts().publishReceipt(fixture.getRoom(0), readerId, ranges));
+        reader.getProcess()
+                .runTask(() -> reader.getNode().getReceipts().publishReceipt(fixture.getRoom(0), readerId, ranges));
         // A second room keeps the connections open.
         simulation.createRoom(simulation.getServers());
         simulation.runFor(120_000);
@@ -164,7 +165,8 @@ class RoomTombstoneTest {
 
         rejoinAndAssertOneChain();
 
-        assertThat(server.getNode().getReceipts().findReceipt(fixture.getRoom(2), readerId)).isNotNull();
+        assertThat(server.getNode().getReceipts().findReceipt(fixture.getRoom(2), readerId))
+                .isNotNull();
     }
 
     private static Simulation createSimulation() {

@@ -28,7 +28,9 @@ class CapabilityTest {
                 .isEqualTo("org.dunmore.weft.2");
         amal.post("/keys/query", "{}").assertError(400, "M_MISSING_PARAM");
         amal.post("/keys/query", "{'device_keys':{'@amal:a.test':{}}}").assertError(400, "M_BAD_JSON");
-amal.post("/keys/query", "{'device_keys':{'@amal:a.test':[]}}").assertBody("{'device_keys':{'@amal:a.test':{}},'failures':{},'master_keys':{},'self_signing_keys':{},'user_signing_keys':{}}");
+        amal.post("/keys/query", "{'device_keys':{'@amal:a.test':[]}}")
+                .assertBody(
+                        "{'device_keys':{'@amal:a.test':{}},'failures':{},'master_keys':{},'self_signing_keys':{},'user_signing_keys':{}}");
         amal.get("/account/3pid").assertBody("{'threepids':[]}");
         amal.get("/room_keys/version").assertError(404, "M_NOT_FOUND");
     }
@@ -37,7 +39,7 @@ amal.post("/keys/query", "{'device_keys':{'@amal:a.test':[]}}").assertBody("{'de
     void noPushGatewayIsAllowedByDefault() {
         amal.get("/.well-known/matrix/client").assertBody("{'m.homeserver':{'base_url':'http://a.test'}}");
         amal.get("/pushers").assertBody("{'pushers':[]}");
-amal.post("/pushers/set", "{}").assertError(400, "M_MISSING_PARAM");
+        amal.post("/pushers/set", "{}").assertError(400, "M_MISSING_PARAM");
         amal.post(
                         "/pushers/set",
                         "{'kind':'http','app_id':'a','pushkey':'k','data':{'url':'https://push.test/_matrix/push/v1/notify'}}")
