@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.push;
 
+import java.util.Comparator;
 import java.util.List;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ record PushRule(List<PushCondition> conditions, PushActions actions) {
             case OVERRIDE, UNDERRIDE ->
                 rule.getObjects("conditions").stream()
                         .map(PushCondition::parseCondition)
+                        // The first count of a room's members reads its whole state.
+                        .sorted(Comparator.comparing(condition -> condition instanceof PushCondition.MemberCount))
                         .toList();
             case CONTENT -> List.of(PushCondition.parseMatch("content.body", rule.getString("pattern")));
             case ROOM -> List.of(PushCondition.parseMatch("room_id", ruleId));
