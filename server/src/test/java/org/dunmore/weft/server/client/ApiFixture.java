@@ -49,6 +49,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A {@link ClientApi} on a memory store, with a manual clock. Request bodies may use single quotes. */
 final class ApiFixture implements TimeSource, CommitGate {
+    private static final long FEED_DELAY_MILLIS = 150;
     private static final CertificateAuthority AUTHORITY = new CertificateAuthority(SigningKey.generate());
     private static final DefaultEventLoop EVENT_LOOP =
             new DefaultEventLoop(new DefaultThreadFactory("api-fixture", true));
@@ -209,7 +210,13 @@ final class ApiFixture implements TimeSource, CommitGate {
     }
 
     /** Returns all keys and values, with each byte as one character. */
+    /** Includes the writes of the change feed's listeners. */
     String dumpStore() {
+        awaitScheduledTasks(FEED_DELAY_MILLIS);
+        return CompletableFuture.supplyAsync(this::concatenateRows, EVENT_LOOP).join();
+    }
+
+    private String concatenateRows() {
         StringBuilder dump = new StringBuilder();
         store.scan(new byte[0], new byte[] {-1}, (key, value) -> {
             dump.append(new String(key, StandardCharsets.ISO_8859_1))
