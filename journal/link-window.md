@@ -55,6 +55,15 @@ The new builds include the range fetcher, relays for blocked pairs and the ranki
 The targets of 105 s and 20 s are missed. The later `alert` rooms were not traced; [relays](blocked-pairs.md) delayed them similarly in the simulator.
 The thinnest uplink is now full until the end, and the gap is about 55% of its bytes.
 
+The final window, with those other changes, on new seeds and without a run of an earlier build:
+
+| `scenario sweep` | Networks | Break P4 | Within 10 s + 1.25 × the flow floor |
+|---|---|---|---|
+| `--camps --seeds 101-130` | 29 | 5: seeds 103, 108, 115, 122 and 126 | 15 |
+| `--seeds 5001-5030 --max-servers 60` | 19 | 0 | 14 |
+
+Seed 127 is not counted: the generator draws a fill for a camp that is in no room of that class, and the run fails before its heal.
+
 ## Acknowledgements
 
 After a pause, Linux acknowledges each packet. Clearing `TCP_QUICKACK` after each full packet took the uplinks' acknowledgements in the first 100 s of `camps` from 1,702 to 1,489 kB, and the heal from 126 to 126 s.
