@@ -209,8 +209,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 .replace('"', '\'');
     }
 
-    /** Returns all keys and values, with each byte as one character. */
-    /** Includes the writes of the change feed's listeners. */
+    /** Returns all keys and values, with each byte as one character. Includes the writes of the change feed's listeners. */
     String dumpStore() {
         awaitScheduledTasks(FEED_DELAY_MILLIS);
         return CompletableFuture.supplyAsync(this::concatenateRows, EVENT_LOOP).join();
