@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.graph.EventSet;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.core.graph.PackBuilder;
@@ -94,7 +95,7 @@ public final class DirectSenders {
                     && !local.room().isWithheldFrom(serverName);
         }
 
-        /** A backlog that does not fit in one pack is a gap, and ends this sender. */
+        /** A backlog that does not fit in one pack, or is evicted, is a gap, and ends this sender. */
         @Override
         public long runSlice() {
             int limit = local.sendLimit().getSendableLength();
@@ -103,13 +104,18 @@ public final class DirectSenders {
             if (limit - startPosition > DirectPack.MAX_EVENTS) {
                 return 1;
             }
-            PackBuilder.Result result = PackBuilder.buildPack(
-                    local.room(),
-                    startPosition,
-                    limit,
-                    DirectPack.MAX_EVENTS,
-                    DirectPack.MAX_BYTES,
-                    receivedEvents::contains);
+            PackBuilder.Result result;
+            try {
+                result = PackBuilder.buildPack(
+                        local.room(),
+                        startPosition,
+                        limit,
+                        DirectPack.MAX_EVENTS,
+                        DirectPack.MAX_BYTES,
+                        receivedEvents::contains);
+            } catch (EvictedContentException _) {
+                return 1;
+            }
             Pack pack = result.pack();
             byte[] bytes = pack == null ? new byte[0] : PackCodec.encode(pack);
             if (result.endPosition() == limit

@@ -135,7 +135,7 @@ public final class SimulateCommand implements Callable<Integer> {
                         room.getOrigin(event).getCertificate().name(),
                         event.getSequence(),
                         Arrays.toString(event.getParentPositions()),
-                        event.getSignature() == null ? "" : " signed",
+                        event.hasSignature() ? " signed" : "",
                         body.type(),
                         body.isState() ? body.stateKey() + " " + new String(body.content(), UTF_8) : ""));
             }

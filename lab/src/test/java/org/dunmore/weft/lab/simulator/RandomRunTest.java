@@ -10,6 +10,7 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class RandomRunTest {
@@ -23,6 +24,12 @@ class RandomRunTest {
     void keepsPromisesWithEvictions() {
         assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "1-100", "--evictions", "--threads", "2"))
                 .isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {457, 695})
+    void directSenderLeavesAnEvictedBacklogToAStream(long seed) {
+        assertThat(new RandomRun(seed, true).runSeed().evictedCount()).isPositive();
     }
 
     @ParameterizedTest
