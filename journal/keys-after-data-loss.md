@@ -42,3 +42,9 @@ A forwarded batch does not wait, because its origin may be days away, and Olm to
 - **No fallback key.** Such a device has about 50 keys, each usable once. Any of 400 servers may need any number of them in a split, and cannot coordinate. Leasing keys ahead fails for the 51st server, and sharing them issues a key twice.
 - **A reissued one-time key.** An isolated server cannot tell a restart from a rollback. If it withholds the keys of a device without a fallback key, every restart loses the first messages to it. If it issues them, only a rollback loses those same messages: the device has deleted the private key and refuses the session.
 - **A departed server.** It looks like a long split, and a disk is finite. So a full queue either refuses its sender in every room with that server, or drops keys. It refuses, because the user can see and end that. d16cd7c1 dropped keys after 14 days instead, which lost confirmed data, and sooner after a step of the clock.
+
+## A locked log
+
+Seed 8 of `MailboxPropertyTest` ends with a patch and no whole record, because that server has a new key and nobody runs `weft key recover`. That is intended, and the test now permits a patch only in that state.
+It did show a fault: nobody accepts a record of the old key, so a server without one told its clients that the user had no devices. It now reports a failure, which clients retry.
+Publishing the backup's devices as a patch was rejected, because the locked log may have logged them out.

@@ -67,15 +67,19 @@ final class RecordRequests {
 
     /** Requests one page of records, and completes with the IDs that it does not cover. */
     CompletableFuture<List<Long>> requestRecords(Connection connection, List<Long> recordIds) {
+        return requestPage(connection, recordIds)
+                .thenApply(answeredCount ->
+                        recordIds.stream().skip(Math.max(1, answeredCount)).toList());
+    }
+
+    /** Completes with the number of leading {@code recordIds} of which the peer knows no newer record than it has sent. */
+    private CompletableFuture<Integer> requestPage(Connection connection, List<Long> recordIds) {
         List<RecordVersion> heldVersions = recordIds.stream()
                 .limit(MailboxMessage.MAX_ELEMENT_COUNT)
                 .map(id -> new RecordVersion(id, context.records().getVersion(id)))
                 .toList();
         return sendRequest(connection, requestId -> new MailboxMessage.RecordRequest(requestId, heldVersions))
-                .thenApply(reply -> {
-                    int answeredCount = reply instanceof MailboxMessage.RecordList list ? list.answeredCount() : 0;
-                    return recordIds.stream().skip(Math.max(1, answeredCount)).toList();
-                });
+                .thenApply(reply -> reply instanceof MailboxMessage.RecordList list ? list.answeredCount() : 0);
     }
 
     /** See {@link MailboxGateway#fetchRecords}. */
@@ -108,9 +112,12 @@ final class RecordRequests {
         if (connection != null && connection.lacksFeature(MailboxMessage.FEATURE)) {
             result.complete(Availability.UNSUPPORTED);
         } else if (connection != null && connection.hasReceivedHello()) {
-            var _ = requestRecords(connection, recordIds).thenAccept(remainingIds -> {
+            var _ = requestPage(connection, recordIds).thenAccept(answeredCount -> {
+                List<Long> remainingIds = recordIds.stream().skip(answeredCount).toList();
                 if (remainingIds.isEmpty()) {
                     result.complete(context.isStorageAvailable() ? Availability.REACHABLE : Availability.UNREACHABLE);
+                } else if (answeredCount == 0) {
+                    result.complete(Availability.UNREACHABLE);
                 } else {
                     continueFetch(peer, remainingIds, result);
                 }

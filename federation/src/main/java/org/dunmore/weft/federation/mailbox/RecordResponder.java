@@ -45,7 +45,7 @@ final class RecordResponder {
                 yield () -> summarizeRange(requestId, range);
             }
             case MailboxMessage.RecordRequest(int requestId, List<RecordVersion> heldVersions) ->
-                () -> listRecords(requestId, heldVersions);
+                () -> answerRequest(requestId, heldVersions);
         };
         if (queue.replies.size() < MAX_QUEUED_REQUESTS) {
             queue.replies.add(new QueuedReply(connection, replyFactory));
@@ -67,6 +67,14 @@ final class RecordResponder {
             }
         }
         return new MailboxMessage.RecordList(requestId, answeredCount, records);
+    }
+
+    /** A locked log may hold keys that the new key has not signed. The count 0 says that an absent record proves nothing. */
+    private MailboxMessage.RecordList answerRequest(int requestId, List<RecordVersion> heldVersions) {
+        MailboxMessage.RecordList list = listRecords(requestId, heldVersions);
+        return context.serverLog().awaitsRecoveryKey()
+                ? new MailboxMessage.RecordList(requestId, 0, list.records())
+                : list;
     }
 
     private MailboxMessage.RangeSummary summarizeRange(int requestId, IdRange range) {

@@ -307,7 +307,6 @@ class PushTest {
         gatewayStatus = 503;
         awaitAttempt(amal.sendText(roomId, "superseded").getString("event_id"));
         String keptId = amal.sendText(roomId, "kept").getString("event_id");
-        awaitAttempt(keptId);
         String redactedId = amal.sendText(roomId, "redacted").getString("event_id");
         awaitAttempt(redactedId);
         amal.put("/rooms/" + roomId + "/redact/" + redactedId + "/1", "{}").assertOk();

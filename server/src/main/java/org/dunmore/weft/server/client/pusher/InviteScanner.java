@@ -64,7 +64,7 @@ final class InviteScanner {
         }
         invites.forEach((eventId, roomId) -> {
             if (!pushedIds.remove(eventId)) {
-                sender.queueEvents(userId, roomId, List.of(), eventId);
+                sender.queueEvents(userId, roomId, List.of(), List.of(eventId));
             }
         });
         Stream.concat(invites.keySet().stream(), pushedIds.stream().limit(MAX_EARLIER_INVITES))

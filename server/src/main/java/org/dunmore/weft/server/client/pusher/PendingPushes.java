@@ -18,7 +18,7 @@ final class PendingPushes {
     private static final int MAX_HIGHLIGHTS_PER_ROOM = 32;
 
     /** Only the last one is sent. Its predecessor replaces it if it is redacted, read or muted first. */
-    private static final int MAX_OTHER_EVENTS_PER_ROOM = 8;
+    static final int MAX_OTHER_EVENTS_PER_ROOM = 8;
 
     private static final String HIGHLIGHT_IDS = "highlight_ids";
     private static final String OTHER_IDS = "other_ids";
@@ -37,16 +37,13 @@ final class PendingPushes {
                 .forEach(key -> visitor.accept(new Pusher.Key(key[0], key[1], key[2]), RoomId.parse(key[3])));
     }
 
-    void addEvents(Pusher.Key key, RoomId roomId, List<String> highlightIds, @Nullable String lastId) {
+    void addEvents(Pusher.Key key, RoomId roomId, List<String> highlightIds, List<String> otherIds) {
         JsonFields row = readRow(key, roomId);
         writeRow(
                 key,
                 roomId,
                 appendIds(row.getStrings(HIGHLIGHT_IDS), highlightIds, MAX_HIGHLIGHTS_PER_ROOM),
-                appendIds(
-                        row.getStrings(OTHER_IDS),
-                        lastId == null ? List.of() : List.of(lastId),
-                        MAX_OTHER_EVENTS_PER_ROOM));
+                appendIds(row.getStrings(OTHER_IDS), otherIds, MAX_OTHER_EVENTS_PER_ROOM));
     }
 
     /** With {@code isSent}, an event that is no highlight also removes the earlier ones of its kind. */

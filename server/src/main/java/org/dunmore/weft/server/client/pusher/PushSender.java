@@ -50,10 +50,10 @@ final class PushSender {
         pending.visitRooms((key, roomId) -> openQueue(key).roomIds.add(roomId));
     }
 
-    /** {@code lastId} replaces the room's pending event that is no highlight. */
-    void queueEvents(String userId, RoomId roomId, List<String> highlightIds, @Nullable String lastId) {
+    /** Of {@code otherIds} and the room's pending events that are no highlights, only the last is sent. */
+    void queueEvents(String userId, RoomId roomId, List<String> highlightIds, List<String> otherIds) {
         for (Pusher pusher : pushers.listPushers(userId)) {
-            pending.addEvents(pusher.getKey(), roomId, highlightIds, lastId);
+            pending.addEvents(pusher.getKey(), roomId, highlightIds, otherIds);
             SequencedSet<RoomId> roomIds = openQueue(pusher.getKey()).roomIds;
             if (highlightIds.isEmpty()) {
                 roomIds.add(roomId);

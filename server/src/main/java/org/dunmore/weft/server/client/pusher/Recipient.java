@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.pusher;
 
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Map;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
@@ -18,7 +20,9 @@ final class Recipient {
     private final ReadAccess access;
     private final int startPosition;
     private final IntList highlightPositions = new IntArrayList(0);
-    private int lastPosition = -1;
+
+    /** The last notifying events that are no highlights. */
+    private final IntSortedSet otherPositions = new IntAVLTreeSet();
 
     Recipient(String userId, RoomView view, RoomRules rules) {
         this.userId = userId;
@@ -51,17 +55,20 @@ final class Recipient {
         if (outcome == PushRules.Outcome.HIGHLIGHT) {
             highlightPositions.add(position);
         } else {
-            lastPosition = position;
+            otherPositions.add(position);
+            if (otherPositions.size() > PendingPushes.MAX_OTHER_EVENTS_PER_ROOM) {
+                otherPositions.remove(otherPositions.firstInt());
+            }
         }
     }
 
-    /** Offers the last visible one of the plain texts at the ascending {@code positions}. */
+    /** Offers the last visible ones of the plain texts at the ascending {@code positions}. */
     void offerLastText(IntList positions) {
         if (rules.getMode() != RoomRules.Mode.PREDEFINED || !access.isJoined()) {
             return;
         }
         for (int index = positions.size() - 1;
-                index >= 0 && positions.getInt(index) > Math.max(startPosition, lastPosition);
+                index >= 0 && positions.getInt(index) > getSupersededPosition();
                 index--) {
             PushEvent event = PushEvent.readEvent(view, positions.getInt(index));
             if (event != null) {
@@ -71,7 +78,7 @@ final class Recipient {
     }
 
     void queueNotifications(PushSender sender, InviteScanner invites) {
-        if (lastPosition < 0 && highlightPositions.isEmpty()) {
+        if (otherPositions.isEmpty() && highlightPositions.isEmpty()) {
             return;
         }
         if (!access.isJoined()) {
@@ -82,8 +89,15 @@ final class Recipient {
                     userId,
                     view.getRoom().getId(),
                     highlightPositions.intStream().mapToObj(this::getEventId).toList(),
-                    lastPosition < 0 ? null : getEventId(lastPosition));
+                    otherPositions.intStream().mapToObj(this::getEventId).toList());
         }
+    }
+
+    /** Returns the position up to which no further event can enter {@link #otherPositions}. */
+    private int getSupersededPosition() {
+        return otherPositions.size() < PendingPushes.MAX_OTHER_EVENTS_PER_ROOM
+                ? startPosition
+                : otherPositions.firstInt();
     }
 
     private String getEventId(int position) {
