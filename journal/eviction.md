@@ -30,6 +30,8 @@ An erasure marks the stub at once and fetches later. Waiting for the fetch would
 
 No send was refused, and a user paged back to every message in both. **The budget itself held only to about four times its size.** The second version also had other changes of that day, and a less busy machine.
 
+An independent run with English words and 32 MiB refused none of 353,824 sends, but passed its budget at three times, and ended at 56 MiB against 164.
+
 Of 2,100 random runs with `--evictions`, two still fail, and neither is diagnosed. In seed 985, in which nothing was evicted, a local invite is not listed after full disks. In seed 1911, with over 50 servers, a join gets no response.
 
 ## Wrong guesses
@@ -38,4 +40,6 @@ Of 2,100 random runs with `--evictions`, two still fail, and neither is diagnose
 - The search indexer caught the miss on an evicted block and went on, but each miss had started a fetch, after every start.
 - `HolderCounter.countHolders` was blamed for a server that evicted nothing, and replaced by a direct question to three members. The test's servers only had no addresses. The direct question stayed, because it does not flood the room.
 - The list of callers that can meet a stub missed `DirectSenders`. Two of 800 random runs with `--evictions` found it.
+- "Another member holds the event" was taken as a second copy, but that member may hold only a stub. With two members as each other's archive, one wiped disk lost 1,280 messages.
+- A restore over intact data shares `LogSalvage` with the rebuild, which treats stubs as destroyed and drops their keys. Without a reachable member, a user then read 0 of 2,410 messages. This is open.
 - A stub's summary first lacked `org.dunmore.weft.keeps_unread`. Any new property that a background index reads must be added to it.
