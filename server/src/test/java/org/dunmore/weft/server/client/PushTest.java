@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,17 +49,18 @@ class PushTest {
 
     @BeforeEach
     void startGateway() throws IOException {
-        gateway = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, NOTIFY_PATH, exchange -> {
-            int status = gatewayStatus;
-            byte[] response = gatewayResponse.getBytes(UTF_8);
-            notifications.add(Json.MAPPER
-                    .readTree(exchange.getRequestBody().readAllBytes())
-                    .withObjectProperty("notification")
-                    .put("status", status));
-            exchange.sendResponseHeaders(status, response.length);
-            exchange.getResponseBody().write(response);
-            exchange.close();
-        });
+        gateway = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, NOTIFY_PATH, exchange -> {
+                    int status = gatewayStatus;
+                    byte[] response = gatewayResponse.getBytes(UTF_8);
+                    notifications.add(Json.MAPPER
+                            .readTree(exchange.getRequestBody().readAllBytes())
+                            .withObjectProperty("notification")
+                            .put("status", status));
+                    exchange.sendResponseHeaders(status, response.length);
+                    exchange.getResponseBody().write(response);
+                    exchange.close();
+                });
         gateway.start();
         server.pushGateways = List.of("http://127.0.0.1:" + gateway.getAddress().getPort());
         ApiFixture.runOnLoop(server::restartServer);
