@@ -14,11 +14,19 @@ public record StorageConfig(long budgetBytes, ArchiveSettings archives) {
     private static final int DEFAULT_QUOTA_MIB = 1 << 18;
 
     static StorageConfig read(TomlTable table) {
+        List<String> archiveNames = readServerNames(table, "archives");
+        List<String> clientNames = readServerNames(table, "archive_clients");
+        if (!archiveNames.isEmpty() && !clientNames.isEmpty()) {
+            throw table.createError(
+                    "archives",
+                    "cannot be combined with storage.archive_clients, because the loss of this disk would destroy"
+                            + " both this server's chunk keys and its clients' chunks of the same rooms");
+        }
         return new StorageConfig(
                 table.getMebibytes("budget_mib", 0, MAX_MIB),
                 new ArchiveSettings(
-                        readServerNames(table, "archives"),
-                        readServerNames(table, "archive_clients"),
+                        archiveNames,
+                        clientNames,
                         table.getMebibytes("archive_quota_mib", DEFAULT_QUOTA_MIB, MAX_MIB)));
     }
 

@@ -40,6 +40,14 @@ class ServerConfigTest {
         assertThatThrownBy(() -> ServerConfig.load(file)).hasMessageEndingWith("weft.toml is empty");
     }
 
+    @Test
+    void rejectsAnArchiveThatEvicts() {
+        String text = "[storage]\narchives = ['b.example']\narchive_clients = ['b.example']\n";
+        assertThatThrownBy(() -> ServerConfig.parse(FILE, text))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("storage.archives: cannot be combined with storage.archive_clients");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     data_dir = 'x'                          | data_dir: unknown setting
