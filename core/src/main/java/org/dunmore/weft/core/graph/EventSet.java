@@ -15,6 +15,20 @@ public final class EventSet {
         maxSequences = new int[room.getChains().getBranchCount()];
     }
 
+    /** Returns a set of the same events that changes independently. */
+    public EventSet createCopy() {
+        EventSet copy = new EventSet(room);
+        copy.maxSequences = maxSequences.clone();
+        return copy;
+    }
+
+    /** Removes the events after {@code sequence} from a branch that no other branch forks from. */
+    public void truncateBranch(int branchIndex, int sequence) {
+        if (getMaxSequence(branchIndex) > sequence) {
+            maxSequences[branchIndex] = sequence;
+        }
+    }
+
     /**
      * Returns the events at {@code positions} and all their ancestors. The walk ends when it has settled every branch,
      * which after a heal can take a whole side of the split. So the pasts of state events are cached, and a walk stops
@@ -174,7 +188,7 @@ public final class EventSet {
         return getMaxSequence(branch.index) >= branch.getHeadSequence();
     }
 
-    int getMaxSequence(int branchIndex) {
+    public int getMaxSequence(int branchIndex) {
         return branchIndex < maxSequences.length ? maxSequences[branchIndex] : 0;
     }
 }

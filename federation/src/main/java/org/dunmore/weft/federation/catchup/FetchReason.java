@@ -12,6 +12,6 @@ public enum FetchReason {
     STALLED_SOURCE,
     /** The present source would take too long to deliver the peer's events. */
     SLOW_SOURCE,
-    /** The link to the peer's site is unused, and may be wider than the present one. */
+    /** The link to the peer's site is unused, and can carry ranges of the gap. */
     UNUSED_LINK
 }

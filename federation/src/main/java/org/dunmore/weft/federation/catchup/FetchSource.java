@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.catchup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
@@ -12,24 +14,24 @@ import org.jspecify.annotations.Nullable;
  * One peer as a source of one room's events outside the tree.
  *
  * <pre>
- * IDLE -> TRIAL        the scheduler selects it
- * TRIAL -> FETCHING    it delivers a new event
- * FETCHING -> IDLE     its lease ends
- * any -> IDLE          it loses, by delivering nothing or duplicates, and then waits for a backoff
+ * IDLE -> UNCONFIRMED      the scheduler selects it
+ * UNCONFIRMED -> FETCHING  it delivers a new event
+ * FETCHING -> IDLE         its lease ends
+ * any -> IDLE              it fails, by delivering nothing or duplicates, and then waits for a backoff
  * </pre>
  */
 public final class FetchSource {
     /** A first pack of 4,096 events takes five round trips in slow start, and a period is at least three. */
-    private static final int TRIAL_PERIODS = 3;
+    private static final int TIMEOUT_PERIODS = 3;
     /** A usual pack of 4,096 events has 200 KB. */
-    private static final int TRIAL_PACK_BYTES = 512 << 10;
+    private static final int MAX_FIRST_PACK_BYTES = 512 << 10;
 
     private static final long MAX_BACKOFF_MILLIS = 300_000;
     private static final long MIN_LEASE_MILLIS = 10_000;
 
     private enum State {
         IDLE,
-        TRIAL,
+        UNCONFIRMED,
         FETCHING
     }
 
@@ -39,14 +41,12 @@ public final class FetchSource {
     private State state = State.IDLE;
     private FetchReason reason = FetchReason.TREE;
     private @Nullable FetchTarget target;
-    private long trialStartMillis = Scheduler.DISTANT_PAST;
+    private long startMillis = Scheduler.DISTANT_PAST;
     private long lastPackMillis;
+    private long lastLinkBusyMillis = Scheduler.DISTANT_PAST;
     private long backoffEndMillis = Scheduler.DISTANT_PAST;
-    private long lastLossMillis = Scheduler.DISTANT_PAST;
-    private int lossCount;
-
-    /** The goodput before the present trial. On a full link, a trial takes part of it and reaches less. */
-    private long goodputBeforeTrial;
+    private long lastFailureMillis = Scheduler.DISTANT_PAST;
+    private int failureCount;
 
     public FetchSource(Peer peer, Room room) {
         this.peer = peer;
@@ -57,7 +57,7 @@ public final class FetchSource {
         return state != State.IDLE;
     }
 
-    /** Returns the reason of the last trial. */
+    /** Returns the reason of the last fetch. */
     public FetchReason getReason() {
         return reason;
     }
@@ -75,15 +75,15 @@ public final class FetchSource {
         }
     }
 
-    /** Returns whether a first large pack of {@code byteCount} is worth the link's time. The limit doubles with each loss. */
+    /** Returns whether a first large pack of {@code byteCount} is worth the link's time. The limit doubles with each failure. */
     public boolean admitsPack(int byteCount) {
-        return byteCount <= (long) TRIAL_PACK_BYTES << lossCount;
+        return byteCount <= (long) MAX_FIRST_PACK_BYTES << failureCount;
     }
 
-    /** Records a stored pack, and returns whether it wins the trial. */
+    /** Records a stored pack, and returns whether it confirms the fetch. */
     public boolean recordPack(boolean useful, long now) {
         lastPackMillis = now;
-        if (state != State.TRIAL || !useful) {
+        if (state != State.UNCONFIRMED || !useful) {
             return false;
         }
         state = State.FETCHING;
@@ -91,10 +91,10 @@ public final class FetchSource {
         return true;
     }
 
-    /** Returns whether events of the target have been stored since the trial started. */
+    /** Returns whether events of the target have been stored since the fetch started. */
     public boolean hasProgressed(long now) {
         FetchTarget current = measureTarget(now);
-        return current != null && current.getLastProgressMillis() > trialStartMillis;
+        return current != null && current.getLastProgressMillis() > startMillis;
     }
 
     /** Returns how many events of the target are missing. */
@@ -103,38 +103,48 @@ public final class FetchSource {
         return current == null ? 0 : (int) Math.min(Integer.MAX_VALUE, current.getMissingCount());
     }
 
-    /** Returns the events a second that a stream from this peer must exceed to be of use. */
-    public long getRivalGoodput(long now) {
+    /** Returns how many events of the target are stored in a second, from any source. */
+    public long getGoodput(long now) {
         FetchTarget current = measureTarget(now);
-        return current == null ? 0 : Math.max(isOnTrial() ? goodputBeforeTrial : 0, current.getGoodput(now));
+        return current == null ? 0 : current.getGoodput(now);
+    }
+
+    /** Returns whether the link from the peer has lately been busy. Its scheduler keeps the queue short, so few pings show it. */
+    boolean checkLinkBusy(long now) {
+        if (peer.isShared()
+                && (peer.isPathSaturated()
+                        || requireNonNull(peer.getConnection()).hasWaitingPacks())) {
+            lastLinkBusyMillis = now;
+        }
+        return now - lastLinkBusyMillis < TIMEOUT_PERIODS * peer.getPeriodMillis();
     }
 
     boolean isReceiving(long now) {
-        return lastPackMillis > trialStartMillis && now - lastPackMillis < TRIAL_PERIODS * peer.getPeriodMillis();
+        return lastPackMillis > startMillis && now - lastPackMillis < TIMEOUT_PERIODS * peer.getPeriodMillis();
     }
 
-    /** Records part of a pack. A trial that ended now would discard it, and the next would start from its first byte. */
+    /** Records part of a pack. A fetch that ended now would discard it, and the next would start from its first byte. */
     public void recordChunk(long now) {
-        lastPackMillis = state == State.TRIAL ? now : lastPackMillis;
+        lastPackMillis = state == State.UNCONFIRMED ? now : lastPackMillis;
     }
 
-    /** Ends a silent trial, and a fetch whose lease is over unless it {@code expectsMore}. Silence counts from {@code delayEndMillis} at the earliest. */
+    /** Ends a silent unconfirmed fetch, and another whose lease is over unless it {@code expectsMore}. Silence counts from {@code delayEndMillis} at the earliest. */
     public void expireFetch(boolean expectsMore, long delayEndMillis, long now) {
         long silentMillis = now - (expectsMore ? Math.max(lastPackMillis, delayEndMillis) : lastPackMillis);
-        boolean timedOut = silentMillis >= (TRIAL_PERIODS * peer.getPeriodMillis()) << lossCount;
-        if (state == State.TRIAL && timedOut) {
-            recordLoss(now);
+        boolean timedOut = silentMillis >= (TIMEOUT_PERIODS * peer.getPeriodMillis()) << failureCount;
+        if (state == State.UNCONFIRMED && timedOut) {
+            recordFailure(now);
         } else if (state == State.FETCHING && now >= lease.getEndMillis() && (timedOut || !expectsMore)) {
-            lossCount = 0;
+            failureCount = 0;
             state = State.IDLE;
         }
     }
 
-    /** Ends the fetch. The next trial waits two periods, and four times as long after each further loss. */
-    public void recordLoss(long now) {
-        long delayMillis = (2 * peer.getPeriodMillis()) << (2 * lossCount);
-        lossCount += delayMillis < 4 * MAX_BACKOFF_MILLIS ? 1 : 0;
-        lastLossMillis = now;
+    /** Ends the fetch. The next fetch waits two periods, and four times as long after each further failure. */
+    public void recordFailure(long now) {
+        long delayMillis = (2 * peer.getPeriodMillis()) << (2 * failureCount);
+        failureCount += delayMillis < 4 * MAX_BACKOFF_MILLIS ? 1 : 0;
+        lastFailureMillis = now;
         backoffEndMillis = now + Math.min(delayMillis, MAX_BACKOFF_MILLIS);
         state = State.IDLE;
     }
@@ -150,12 +160,11 @@ public final class FetchSource {
         target = null;
     }
 
-    void startTrial(FetchReason trialReason, long now) {
-        lossCount = now - backoffEndMillis > MAX_BACKOFF_MILLIS ? 0 : lossCount;
-        state = State.TRIAL;
-        reason = trialReason;
-        goodputBeforeTrial = target == null || trialReason == FetchReason.STALLED_SOURCE ? 0 : target.getGoodput(now);
-        trialStartMillis = now;
+    void startFetch(FetchReason fetchReason, long now) {
+        failureCount = now - backoffEndMillis > MAX_BACKOFF_MILLIS ? 0 : failureCount;
+        state = State.UNCONFIRMED;
+        reason = fetchReason;
+        startMillis = now;
         lastPackMillis = now;
     }
 
@@ -169,27 +178,27 @@ public final class FetchSource {
         return target;
     }
 
-    Peer getPeer() {
+    public Peer getPeer() {
         return peer;
     }
 
-    public boolean isOnTrial() {
-        return state == State.TRIAL;
+    public boolean isUnconfirmed() {
+        return state == State.UNCONFIRMED;
     }
 
-    long getTrialStartMillis() {
-        return trialStartMillis;
+    long getStartMillis() {
+        return startMillis;
     }
 
-    long getLastLossMillis() {
-        return lastLossMillis;
+    long getLastFailureMillis() {
+        return lastFailureMillis;
     }
 
     long getBackoffEndMillis() {
         return backoffEndMillis;
     }
 
-    public int getLossCount() {
-        return lossCount;
+    public int getFailureCount() {
+        return failureCount;
     }
 }

@@ -1,12 +1,8 @@
 package org.dunmore.weft.federation.catchup;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.List;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RateMeter;
-import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.ChainLength;
 
 /**
@@ -27,19 +23,6 @@ public final class FetchTarget {
         goodput = new RateMeter(now);
         missingCount = countMissingEvents();
         lastProgressMillis = now;
-    }
-
-    /** Returns the length of each origin's latest chain in {@code room}: about 6 bytes an origin on the wire. */
-    public static List<ChainLength> listChainLengths(Room room) {
-        return room.getChains().getOrigins().stream()
-                .limit(Announce.MAX_CHAIN_LENGTHS)
-                .map(origin -> new ChainLength(
-                        getKeyPrefix(origin), origin.getLatestBranch().getHeadSequence()))
-                .toList();
-    }
-
-    public static int getKeyPrefix(Origin origin) {
-        return new ByteReader(origin.getCertificate().key().toBytes()).readInt();
     }
 
     /** Replaces the claim, and keeps the progress that {@link #measureProgress} has counted. */
@@ -77,10 +60,6 @@ public final class FetchTarget {
 
     private long countMissingEvents() {
         measuredLength = room.getLength();
-        Int2IntOpenHashMap ownLengths = new Int2IntOpenHashMap();
-        listChainLengths(room).forEach(chain -> ownLengths.mergeInt(chain.keyPrefix(), chain.length(), Math::max));
-        return chainLengths.stream()
-                .mapToLong(chain -> Math.max(0, chain.length() - ownLengths.get(chain.keyPrefix())))
-                .sum();
+        return ChainVector.fromRoom(room).countMissing(chainLengths);
     }
 }

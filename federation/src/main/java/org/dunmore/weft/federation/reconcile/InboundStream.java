@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
@@ -9,13 +10,19 @@ import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.UnprovenErasureException;
 import org.dunmore.weft.federation.admission.RateMeter;
+import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.SiteMap;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.DensePacks;
 import org.dunmore.weft.federation.wire.LivePackCodec;
+import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.ChainLength;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.RangeAction;
+import org.dunmore.weft.federation.wire.Message.RangeEnd;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private static final int STATUS_BYTES = 8;
+    private static final int MAX_DEFERRED_ITEMS = 2048;
+    private static final int PARENT_CHECK_COST = 200;
 
     /** A pack with more events takes several slices to hash, and only one stream at a time holds such a decoded pack. */
     private static final int HASHING_SLICE_EVENTS = 800;
@@ -47,6 +56,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     /** Decides whether a stream continues. Each of these calls may close it. */
     interface Listener {
+        /** Stops the stream's backlog while other sources deliver the gap. */
+        void pauseBacklog();
+
+        /** The gap that the stream has shared with others is stored. */
+        void finishRanges();
+
         /** Returns whether the stream may go on with {@code chunk}, and ends it if not. */
         boolean admitChunk(PackChunk chunk);
 
@@ -101,7 +116,9 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     final Connection connection;
     final long openedMillis;
 
-    final StreamJudge judge;
+    final ReplayDetector replays;
+    final InboundRanges ranges;
+    long lastRangeImportMillis = Scheduler.DISTANT_PAST;
 
     private final LocalRoom local;
     private final UpdateTimer timer;
@@ -111,6 +128,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     private final StreamModel model;
     private final RateMeter byteRate;
     private final ArrayDeque<Item> items = new ArrayDeque<>();
+
+    /** The packs that cite events of an earlier range, and a status that follows them. */
+    private final ArrayDeque<Item> deferredItems = new ArrayDeque<>(0);
+
+    private boolean awaitsEarlierRange;
+    private int eventBytes = GapSize.TYPICAL_EVENT_BYTES;
     private byte @Nullable [] resumedPrefix;
     private @Nullable ByteWriter partialPack;
     private int partialPackLength;
@@ -158,7 +181,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         lastChunkMillis = openedMillis;
         byteRate = new RateMeter(openedMillis);
         creditedWindowBytes = getWindowBytes();
-        judge = new StreamJudge(local, link);
+        replays = new ReplayDetector(local.room());
+        ranges = new InboundRanges(local, connection, id);
         excludedPackByteCount = buffers.getPackByteCount(connection);
     }
 
@@ -175,6 +199,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     void expectGap(int eventCount) {
         if (eventCount > 0) {
             backlogCount = eventCount;
+            ranges.setBacklogCount(eventCount);
             largeGap = true;
             timer.wakeNow();
         }
@@ -192,6 +217,62 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return withholdCredit();
     }
 
+    /** Returns no credit, so that the source waits for its first range. */
+    int awaitFirstRange() {
+        ranges.awaitFirstRequest();
+        withheldBytes = getWindowBytes();
+        return 0;
+    }
+
+    boolean supportsRanges() {
+        return connection.hasFeature(RangeRequest.FEATURE);
+    }
+
+    void requestRange(RangeAction action, int eventCount, List<ChainLength> start, List<ChainLength> end) {
+        ranges.sendRequest(action, eventCount, start, end);
+        int creditBytes = rampsCredit ? 0 : withheldBytes;
+        withheldBytes -= creditBytes;
+        if (action == RangeAction.REASSIGN) {
+            // Packs that wait for this range may hold the whole window.
+            creditBytes += getWindowBytes();
+        }
+        if (creditBytes > 0) {
+            connection.sendMessage(new Credit(local.room().getId(), id, creditBytes));
+        }
+    }
+
+    void receiveRangeEnd(RangeEnd end) {
+        ranges.recordEnd(end);
+        if (end.isResponse()) {
+            double partialCount = partialPack == null
+                    ? 0
+                    : (1 - (double) partialPack.size() / partialPackLength)
+                            * PackCodec.readEventCount(partialPack.getBuffer());
+            ranges.setOwedCount(end.unsentCount() + partialCount);
+            timer.wakeAt(local.getNow());
+        }
+    }
+
+    /** Sets whether another source has yet to deliver events that this stream's packs may cite. */
+    void setAwaitsEarlierRange(boolean awaits) {
+        if (awaitsEarlierRange && !awaits) {
+            retryDeferredItems();
+        }
+        awaitsEarlierRange = awaits;
+    }
+
+    /** Returns the deferred items to the front of the queue, behind the one that is being imported. */
+    void retryDeferredItems() {
+        if (!deferredItems.isEmpty()) {
+            if (currentImport != null) {
+                deferredItems.addFirst(items.remove());
+            }
+            deferredItems.reversed().forEach(items::addFirst);
+            deferredItems.clear();
+            connection.scheduleInbound(this);
+        }
+    }
+
     void receiveChunk(PackChunk chunk) {
         int end = chunk.offset() + chunk.bytes().length;
         if (end == chunk.offset()
@@ -207,6 +288,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         recordProgress(chunk);
         if (partialPack == null && chunk.offset() == 0 && end == chunk.packLength()) {
             resumedPrefix = null;
+            recordChunkEvents(chunk, chunk.bytes());
             enqueueItem(new Item(chunk.bytes(), PackCodec.readEventCount(chunk.bytes()), null));
             return;
         }
@@ -215,6 +297,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             throw new MalformedDataException("chunk at offset " + chunk.offset() + " does not continue its pack");
         }
         pack.writeBytes(chunk.bytes());
+        recordChunkEvents(chunk, pack.getBuffer());
         addBufferedBytes(chunk.bytes().length);
         if (end == partialPackLength) {
             lastPackSlow = lastChunkMillis - packStartMillis > SLOW_PACK_MILLIS;
@@ -244,6 +327,8 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
                 ? partialPack.toByteArray()
                 : resumedPrefix;
         endPartialPack();
+        items.addAll(deferredItems);
+        deferredItems.clear();
         while (!items.isEmpty()) {
             removeItem();
         }
@@ -281,6 +366,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     boolean isCaughtUp() {
         return caughtUpMillis != Scheduler.NEVER;
+    }
+
+    /** Returns the size of an event in the last large pack. */
+    int getEventBytes() {
+        return eventBytes;
     }
 
     int getBacklogCount() {
@@ -407,6 +497,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return authorizing.runBlockingSlice();
         }
         Item item = items.element();
+        if (currentImport == null && mustDefer(item)) {
+            deferItem();
+            return PARENT_CHECK_COST + item.bytes.length / 1000;
+        }
         if (item.status != null) {
             removeItem();
             backlogCount = 0;
@@ -476,6 +570,53 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         return Math.min(sliceCost, BLOCKING_SLICE_COST);
     }
 
+    private boolean mustDefer(Item item) {
+        byte[] bytes = item.expandedBytes;
+        if (bytes == null || !mayDefer() || deferredItems.size() >= MAX_DEFERRED_ITEMS) {
+            return false;
+        }
+        if (item.status != null || LivePackCodec.isLivePack(bytes)) {
+            return !deferredItems.isEmpty() && (item.status == null || item.status == Status.CAUGHT_UP);
+        }
+        try {
+            // The last ID is that of the newest event, which most likely is missing. The import checks them all.
+            return PackCodec.readExternalIds(bytes).reversed().stream()
+                    .limit(Announce.MAX_CHAIN_LENGTHS)
+                    .anyMatch(parentId -> local.room().resolveReference(parentId) < 0);
+        } catch (MalformedDataException _) {
+            // The import reports the fault.
+            return false;
+        }
+    }
+
+    private boolean mayDefer() {
+        return awaitsEarlierRange || ranges.getMode() == InboundRanges.Mode.PAUSED;
+    }
+
+    /** A deferred item does not wait for the CPU, so it must not stop the connection from being read. */
+    private void deferItem() {
+        Item item = items.remove();
+        leaveQueue(item);
+        deferredItems.add(item);
+    }
+
+    private void leaveQueue(Item item) {
+        if (item.endsBacklog) {
+            model.discardModel();
+        }
+        item.endsBacklog = false;
+        connection.addQueuedBytes(-item.queueWeight);
+        item.queueWeight = 0;
+    }
+
+    private void recordChunkEvents(PackChunk chunk, byte[] packPrefix) {
+        int eventCount = PackCodec.readEventCount(packPrefix);
+        if (chunk.packLength() >= PackSizes.MIN_GAP_PACK_BYTES) {
+            eventBytes = Math.ceilDiv(chunk.packLength(), Math.max(1, eventCount));
+        }
+        ranges.recordChunk((double) eventCount * chunk.bytes().length / chunk.packLength(), chunk.backlogCount());
+    }
+
     private long expandSlice(Item item) {
         if (model.acquirePermit()) {
             item.expandedBytes = model.expandSlice(item.bytes);
@@ -510,6 +651,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             Item item = queued.next();
             if (item.eventCount >= HashJobs.MIN_EVENT_COUNT
                     && item.job == null
+                    && !mayDefer()
                     && item.expandedBytes != null
                     && !connection.isThrottled()) {
                 item.job = jobs.startJob(
@@ -603,15 +745,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
     private void removeItem() {
         Item item = items.remove();
-        if (item.endsBacklog) {
-            model.discardModel();
-        }
+        leaveQueue(item);
         if (item.job != null) {
             item.job.discardResult();
         }
         queuedEventCount -= item.eventCount;
         addBufferedBytes(-item.bytes.length);
-        connection.addQueuedBytes(-item.queueWeight);
     }
 
     private void addBufferedBytes(int bytes) {
@@ -629,6 +768,10 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
 
         importer.prepareForwarding(packImport, range, bytes);
         listener.chargeForks(importer.getOwnForkCount(), packImport.getForkTipCount());
+        if (ranges.getMode() == InboundRanges.Mode.BOUNDED && packImport.getNewCount() > 0) {
+            lastRangeImportMillis = local.getNow();
+            timer.wakeAt(local.getNow());
+        }
         long cost = packImport.takeCost();
         importer.recordImportCost(connection, cost);
         if (packImport.getNewCount() < eventCount) {

@@ -4,10 +4,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
-import org.dunmore.weft.federation.catchup.TrialBudget;
+import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.peer.SiteMap;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
 /** The open inbound streams of one room, and what they say together about the events on their way. */
@@ -71,10 +72,6 @@ final class InboundStreams {
         return shared.isStorageAvailable();
     }
 
-    TrialBudget getTrialBudget() {
-        return shared.trialBudget;
-    }
-
     /** Discards what {@code connection} has in flight, unless another room is catching up through it. */
     void discardUnwantedInput(Connection connection, String cause) {
         if (!shared.streams.hasTransfer(connection)) {
@@ -95,16 +92,70 @@ final class InboundStreams {
         return List.copyOf(streams);
     }
 
+    boolean isOpen(InboundStream stream) {
+        return streams.contains(stream);
+    }
+
+    /** Returns the streams that deliver a large gap, or ranges of it, from other sites. The oldest is first. */
+    List<InboundStream> listRemoteGapStreams() {
+        return streams.stream().filter(this::deliversRemoteGap).toList();
+    }
+
+    /** Returns whether the source of a gap has stopped responding. It is pinged whenever it pauses. */
+    boolean isSilent(Connection source) {
+        long timeoutMillis = 3 * UpdateTimer.BUSY_INTERVAL_MILLIS
+                + source.getPeer().getMinRoundTripMillis()
+                + source.getCongestionMillis();
+        return source.isOverdue() || !source.wasHeardSince(local.getNow() - timeoutMillis);
+    }
+
+    /** Returns when a stream that sends ranges last delivered a new event. */
+    long getLastRangeImportMillis() {
+        return streams.stream()
+                .mapToLong(stream -> stream.lastRangeImportMillis)
+                .reduce(Scheduler.DISTANT_PAST, Math::max);
+    }
+
+    /** Returns the size of an event in the present gap. */
+    int getEventBytes() {
+        return streams.stream()
+                .mapToInt(InboundStream::getEventBytes)
+                .reduce(fetchScheduler.getEventBytes(), Math::max);
+    }
+
+    private boolean deliversRemoteGap(InboundStream stream) {
+        return switch (stream.ranges.getMode()) {
+            case BOUNDED -> true;
+            case PAUSED -> false;
+            case FOLLOWING ->
+                (long) stream.getBacklogCount() * stream.getEventBytes() >= GapSize.LARGE_BYTES
+                        && stream.link.getPeer().isShared()
+                        && stream.link.getPeer().isOverWan()
+                        && !isSilent(stream.connection)
+                        && stream.isReceivingGap();
+        };
+    }
+
+    /** Records that the tree has overtaken a fetch, so that its relays are slow and have not failed. */
+    void recordSpuriousFetch(long now) {
+        shared.lastSpuriousFetchMillis = now;
+    }
+
+    /** Returns the last such time in any room. */
+    long getLastSpuriousFetchMillis() {
+        return shared.lastSpuriousFetchMillis;
+    }
+
     /** Records that a large pack with new events was stored. */
     void recordGapPack(long now) {
         fetchScheduler.recordGapPack(now);
         shared.lastGapPackMillis = now;
     }
 
-    /** Returns whether a gap is arriving on another stream than {@code trial}, or has been stored since that opened. */
-    boolean hasRival(InboundStream trial) {
-        return fetchScheduler.getLastGapPackMillis() > trial.openedMillis
-                || streams.stream().anyMatch(stream -> !stream.equals(trial) && stream.isReceivingGap());
+    /** Returns whether a gap is arriving on another stream than {@code fetch}, or has been stored since that opened. */
+    boolean hasRival(InboundStream fetch) {
+        return fetchScheduler.getLastGapPackMillis() > fetch.openedMillis
+                || streams.stream().anyMatch(stream -> !stream.equals(fetch) && stream.isReceivingGap());
     }
 
     int getPendingEventCount(@Nullable LinkState excludedLink) {
@@ -147,9 +198,12 @@ final class InboundStreams {
     /** Returns whether more of a gap is to come. If its source stalls, the fetch scheduler goes around it. */
     boolean isStoringGap() {
         return hasQueuedPacks()
-                || (getPendingEventCount(null) > 0
-                        && (fetchScheduler.hasRecentGapPack(local.getNow())
-                                || streams.stream().anyMatch(InboundStream::isReceivingGap)));
+                || streams.stream()
+                        .anyMatch(stream -> stream.ranges.getMode() == InboundRanges.Mode.BOUNDED
+                                || (stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING
+                                        && stream.getReportedEventCount() > 0
+                                        && (stream.isReceivingGap()
+                                                || fetchScheduler.hasRecentGapPack(local.getNow()))));
     }
 
     /** Returns whether a stream from {@code peer} would share its link with one that is delivering a gap. */

@@ -9,7 +9,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.RequestLimit;
-import org.dunmore.weft.federation.catchup.FetchTarget;
+import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -289,7 +289,7 @@ final class LinkAdvertiser {
                         new Announce(
                                 roomId,
                                 current.getIdShortener().shortenTips(tips, local.context()),
-                                withChainLengths ? FetchTarget.listChainLengths(room) : List.of()),
+                                withChainLengths ? ChainVector.listChainLengths(room) : List.of()),
                         maxDelayMillis);
         recordAnnouncedLength();
         lastAnnounceMillis = now;

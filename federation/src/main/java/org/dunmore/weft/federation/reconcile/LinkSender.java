@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Busy;
 import org.dunmore.weft.federation.wire.Message.Credit;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -55,6 +56,11 @@ final class LinkSender {
         if (outbound != null) {
             outbound.addCredit(credit);
         }
+    }
+
+    /** Returns the cost. */
+    long handleRangeRequest(RangeRequest request) {
+        return outbound == null ? 0 : outbound.handleRangeRequest(request);
     }
 
     void recordChainLengths(Announce announce) {

@@ -17,6 +17,7 @@ import org.dunmore.weft.core.graph.PackBuilder;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.Effect;
 import org.dunmore.weft.federation.admission.ServingGuard;
+import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.link.OutboundWork;
@@ -26,6 +27,9 @@ import org.dunmore.weft.federation.reconcile.PackCompactor.Coding;
 import org.dunmore.weft.federation.wire.LivePackCodec;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.RangeAction;
+import org.dunmore.weft.federation.wire.Message.RangeEnd;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
@@ -98,6 +102,15 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Set from the start of a gap until the stream has sent all that it holds. */
     private boolean sendsGap;
 
+    /** Null until the first {@link RangeRequest}. */
+    private @Nullable OutboundRanges ranges;
+
+    /** Whether a backlog is sent only in requested ranges. */
+    private boolean bounded;
+
+    /** Whether the subscriber knows of the backlog that awaits its next request. */
+    private boolean backlogReported;
+
     private boolean caughtUp;
     private boolean closed;
 
@@ -146,11 +159,76 @@ final class OutboundStream implements Connection.StreamWorker {
         }
     }
 
+    /** Answers {@code rangeRequest}, and returns the cost. A peer without the right to read gets an empty range. */
+    long handleRangeRequest(RangeRequest rangeRequest) {
+        if (closed || rangeRequest.streamId() != request.streamId()) {
+            return 0;
+        }
+        long cost = hasStaleRights() && hasCurrentRights() ? checkRights() : 0;
+        if (closed) {
+            return cost;
+        }
+        bounded = mayRead && rangeRequest.action() != RangeAction.FOLLOW;
+        RangeEnd response = new RangeEnd(request.streamId(), true, 0, 0, List.of());
+        if (mayRead) {
+            ranges = ranges == null ? new OutboundRanges(local, holdings) : ranges;
+            cost += ranges.handleRequest(rangeRequest);
+            cursor = Math.max(cursor, holdings.getEvents().findFirstGapBound());
+            response = new RangeEnd(
+                    request.streamId(),
+                    true,
+                    ranges.getUnsentCount(),
+                    awaitsRangeRequest() ? holdings.getEvents().countMissing() : 0,
+                    ranges.listEnd(ChainVector.fromList(rangeRequest.start())));
+        }
+        backlogReported = response.backlogCount() > 0;
+        if (rangeRequest.action() == RangeAction.NEXT || rangeRequest.action() == RangeAction.REASSIGN) {
+            connection.sendMessage(response);
+        }
+        scheduleWork();
+        return cost;
+    }
+
+    /** Live events need no range. */
+    private boolean awaitsRangeRequest() {
+        return bounded && holdings.getEvents().countMissing() > MAX_INTERLEAVED_EVENT_COUNT;
+    }
+
+    private OutboundRanges.@Nullable Range getFirstRange() {
+        return ranges == null ? null : ranges.getFirstRange();
+    }
+
+    private boolean hasUnsentEvents() {
+        return cursor < getLimit() || getFirstRange() != null;
+    }
+
+    private boolean canStartPack() {
+        return creditBytes > 0 && hasUnsentEvents() && (getFirstRange() != null || !awaitsRangeRequest());
+    }
+
+    private int countUnsentRows() {
+        int rowCount = Math.max(0, (hasStaleRights() ? local.sendLimit().getSendableLength() : getLimit()) - cursor);
+        return rowCount + countRangeEvents();
+    }
+
+    private int countRangeEvents() {
+        return ranges == null ? 0 : ranges.getUnsentCount();
+    }
+
     long getStartMillis() {
         return startMillis;
     }
 
     void scheduleWork() {
+        if (!backlogReported && !closed && mayRead && awaitsRangeRequest()) {
+            backlogReported = true;
+            connection.sendMessage(new RangeEnd(
+                    request.streamId(),
+                    false,
+                    countRangeEvents(),
+                    holdings.getEvents().countMissing(),
+                    List.of()));
+        }
         if (!hasWork()) {
             return;
         }
@@ -164,6 +242,7 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Returns whether the unsent events are new ones, as opposed to a gap that this server holds or passes on. */
     private boolean isFollowing() {
         return caughtUp
+                && getFirstRange() == null
                 && !GapSize.isLarge(room, cursor)
                 && local.getNow() - fetchScheduler.getLastGapPackMillis()
                         > connection.getPeer().getPeriodMillis();
@@ -171,14 +250,14 @@ final class OutboundStream implements Connection.StreamWorker {
 
     @Override
     public int getPriority() {
-        int unsentCount = Math.max(0, (hasStaleRights() ? local.sendLimit().getSendableLength() : getLimit()) - cursor);
+        int unsentCount = countUnsentRows();
         boolean awaitsOtherPack =
                 pendingPack == null && unsentCount > MAX_INTERLEAVED_EVENT_COUNT && connection.isChunking();
         sendsGap |= pendingPack != null || awaitsOtherPack || !isFollowing();
         if (!sendsGap) {
             return LIVE;
         }
-        int missingCount = Math.min(unsentCount, holdings.getEvents().countMissing());
+        int missingCount = Math.min(unsentCount, holdings.getEvents().countMissing() + countRangeEvents());
         if (meanEventBytes == 0 && missingCount > 0) {
             meanEventBytes = GapSize.TYPICAL_EVENT_BYTES + GapSize.estimateEventBytes(room, missingCount);
         }
@@ -187,9 +266,9 @@ final class OutboundStream implements Connection.StreamWorker {
         return OutboundWork.getGapPriority(Math.max(remainingBytes, awaitsOtherPack ? PackChunk.MAX_BYTES : 0));
     }
 
-    /** Returns whether small packs are live events, for a link on which bytes are scarce. */
+    /** Returns whether small packs are live events whose parents the peer holds, on a link where bytes are scarce. */
     private boolean isLive() {
-        return caughtUp && mayRead && connection.getPeer().isShared();
+        return caughtUp && mayRead && !bounded && connection.getPeer().isShared();
     }
 
     void close() {
@@ -207,23 +286,32 @@ final class OutboundStream implements Connection.StreamWorker {
                 && !compacting
                 && !awaitsArchive
                 && local.getNow() >= startMillis
-                && (pendingPack != null || hasStaleRights() || (cursor < getLimit() ? creditBytes > 0 : isStatusDue()))
-                && local.rights().isCurrentFor(connection.getPeer().getName())
+                && (pendingPack != null || hasStaleRights() || (hasUnsentEvents() ? canStartPack() : isStatusDue()))
+                && hasCurrentRights();
+    }
+
+    private boolean hasCurrentRights() {
+        return local.rights().isCurrentFor(connection.getPeer().getName())
                 && !room.isWithheldFrom(connection.getPeer().getName());
+    }
+
+    /** Updates the rights, closes the stream if it has lost them in mid-transfer, and returns the cost. */
+    private long checkRights() {
+        boolean couldRead = mayRead;
+        long cost = updateRights();
+        if (couldRead && !mayRead && (pendingPack != null || bounded || getFirstRange() != null)) {
+            // The holdings already include unsent events, so the peer must subscribe again for its removal.
+            close();
+            connection.sendMessage(createRefusal());
+        }
+        return cost;
     }
 
     @Override
     public long runSlice() {
-        long cost = 1;
-        if (hasStaleRights()) {
-            boolean couldRead = mayRead;
-            cost += updateRights();
-            if (couldRead && !mayRead && pendingPack != null) {
-                // The holdings already include the unsent pack, so the peer must subscribe again for its removal.
-                close();
-                connection.sendMessage(createRefusal());
-                return cost;
-            }
+        long cost = 1 + (hasStaleRights() ? checkRights() : 0);
+        if (closed) {
+            return cost;
         }
         if (pendingPack == null && holdings.hasDiverged()) {
             // The next pack could hold events that the peer's heads exclude, which it would take for a replay.
@@ -232,9 +320,8 @@ final class OutboundStream implements Connection.StreamWorker {
             return cost;
         }
         if (pendingPack == null
-                && cursor < getLimit()
-                && creditBytes > 0
-                && (getLimit() - cursor <= MAX_INTERLEAVED_EVENT_COUNT || !connection.isChunking())) {
+                && canStartPack()
+                && (countUnsentRows() <= MAX_INTERLEAVED_EVENT_COUNT || !connection.isChunking())) {
             try {
                 cost += preparePack();
             } catch (EvictedContentException e) {
@@ -249,11 +336,11 @@ final class OutboundStream implements Connection.StreamWorker {
         if (pendingPack != null) {
             cost += sendChunk(pendingPack);
         }
-        if (pendingPack == null && !compacting && cursor >= getLimit()) {
+        if (pendingPack == null && !compacting && !hasUnsentEvents()) {
             sendsGap = false;
             meanEventBytes = 0;
         }
-        if (pendingPack == null && !compacting && cursor >= getLimit() && isStatusDue()) {
+        if (pendingPack == null && !compacting && !hasUnsentEvents() && isStatusDue()) {
             caughtUp = true;
             acceptsModel = false;
             model.discardModel();
@@ -347,8 +434,29 @@ final class OutboundStream implements Connection.StreamWorker {
     }
 
     private long preparePack() {
-        EventSet held = holdings.getEvents();
-        int limit = getLimit();
+        OutboundRanges.Range range = getFirstRange();
+        long cost;
+        if (range == null) {
+            cost = selectPack(holdings.getEvents(), getLimit());
+        } else {
+            int followPosition = cursor;
+            cursor = range.position;
+            try {
+                cost = selectPack(range.held, range.endPosition);
+                requireNonNull(ranges)
+                        .advanceFirstRange(cursor, pendingPack == null ? 0 : PackCodec.readEventCount(pendingPack));
+            } finally {
+                cursor = followPosition;
+            }
+        }
+        if (pendingPack != null && isLive()) {
+            pendingPack = LivePackCodec.shortenPack(pendingPack, room);
+        }
+        return pendingPack == null ? cost : cost + encodeForLink(pendingPack, getLimit());
+    }
+
+    /** Moves the cursor toward {@code limit}, past events of {@code held} or the new {@link #pendingPack}. Returns the cost. */
+    private long selectPack(EventSet held, int limit) {
         PackStore packs = local.packs();
         EncodedPack stored = packs.findStoredPack(cursor);
         if (stored != null && stored.range().isSubsetOf(held)) {
@@ -384,10 +492,7 @@ final class OutboundStream implements Connection.StreamWorker {
             eventCount = buildPack(held, resumePoint == null ? packs.findNextPackStart(cursor, limit) : limit, count);
             cost = (long) BUILT_EVENT_COST * eventCount + (cursor - startPosition) / 16;
         }
-        if (pendingPack != null && isLive()) {
-            pendingPack = LivePackCodec.shortenPack(pendingPack, room);
-        }
-        return pendingPack == null ? cost : cost + encodeForLink(pendingPack, limit);
+        return cost;
     }
 
     /** Starts to send {@code pack}, after a worker has shortened it if the link is slow. Returns the cost. */
@@ -469,7 +574,8 @@ final class OutboundStream implements Connection.StreamWorker {
             servingGuard.recordResumption(pendingOffset);
         }
         resumePoint = null;
-        pendingBacklogCount = cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0;
+        pendingBacklogCount = countRangeEvents()
+                + (cursor < limit && mayRead ? holdings.getEvents().countMissing() : 0);
         if (pendingBacklogCount == 0) {
             acceptsModel = false;
             model.discardModel();

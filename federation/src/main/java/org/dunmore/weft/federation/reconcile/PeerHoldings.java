@@ -12,7 +12,7 @@ import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.EventSet;
 import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.federation.catchup.FetchTarget;
+import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.ChainLength;
 
@@ -87,13 +87,27 @@ final class PeerHoldings {
     void addChainLengths(List<ChainLength> chainLengths) {
         Map<Integer, Integer> lengths =
                 chainLengths.stream().collect(Collectors.toMap(ChainLength::keyPrefix, ChainLength::length, Math::min));
-        for (Origin origin : room.getChains().getOrigins()) {
-            if (origin.getBranches().size() == 1
-                    && !exactOrigins.contains(origin.getCertificate().key())) {
-                events.addPrefix(
-                        origin.getLatestBranch().getIndex(), lengths.getOrDefault(FetchTarget.getKeyPrefix(origin), 0));
-            }
+        for (Origin origin : listUnforkedOrigins()) {
+            events.addPrefix(
+                    origin.getLatestBranch().getIndex(), lengths.getOrDefault(ChainVector.getKeyPrefix(origin), 0));
         }
+    }
+
+    /** Returns a copy of the set in which no unforked chain is longer than in {@code limit}. */
+    EventSet copyEventsWithin(ChainVector limit) {
+        EventSet copy = getEvents().createCopy();
+        for (Origin origin : listUnforkedOrigins()) {
+            copy.truncateBranch(origin.getLatestBranch().getIndex(), limit.getLength(origin));
+        }
+        return copy;
+    }
+
+    /** Returns the origins whose events a chain length identifies, because neither end knows of a fork. */
+    List<Origin> listUnforkedOrigins() {
+        return room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getBranches().size() == 1
+                        && !exactOrigins.contains(origin.getCertificate().key()))
+                .toList();
     }
 
     private void addHead(Head head) {

@@ -4,30 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.dunmore.weft.core.crypto.ServerKey;
+import org.dunmore.weft.federation.catchup.FetchPolicy.Relation;
 import org.dunmore.weft.federation.catchup.FetchReason;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.catchup.FetchScheduler.Candidate;
-import org.dunmore.weft.federation.catchup.FetchScheduler.Relation;
 import org.dunmore.weft.federation.catchup.FetchSource;
+import org.dunmore.weft.federation.catchup.RangeScheduler;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the {@link FetchScheduler} the links whose announced events are missing, and applies the outcome of trials. */
+/** Gives the {@link FetchScheduler} the links whose announced events are missing, and applies the outcome of fetches. */
 final class RoomFetcher implements Subscription.Listener {
     private static final int IDLE_STREAM_PERIODS = 5;
-    private static final long MAX_SOURCE_SILENCE_MILLIS = 3 * UpdateTimer.BUSY_INTERVAL_MILLIS;
 
     /** Bounds the delay that hostile members cause by taking turns as the parent. */
     private static final long MAX_PARENT_DELAY_MILLIS = 10_000;
 
+    /** A bridge may be the only path, and its server has already waited for the others of its site. */
+    private static final int MAX_BRIDGE_RANK = 2;
+
+    /** With more, the round trip is short or the queue long. */
+    private static final long MAX_ROUND_TRIPS_PER_PERIOD = 10;
+
+    private final RangePlan plan;
     private final FetchScheduler scheduler;
     private final Dissemination tree;
     private final LocalRoom local;
@@ -51,9 +58,10 @@ final class RoomFetcher implements Subscription.Listener {
         this.tree = tree;
         this.local = local;
         rights = local.rights();
+        plan = new RangePlan(local, streams);
     }
 
-    /** Starts the trials that are due, and returns whether any announced event is still missing. */
+    /** Starts the fetches and requests the ranges that are due, and returns whether any announced event is still missing. */
     boolean updateFetches(
             Collection<RoomLink> links, long lastStallMillis, long lastBusyMillis, boolean gapReported, long now) {
         if (gapReported) {
@@ -61,7 +69,7 @@ final class RoomFetcher implements Subscription.Listener {
         }
         updateParent(links, now);
         List<Candidate> candidates = new ArrayList<>();
-        boolean anyMissing = false;
+        boolean anyMissing = plan.updateRanges(lastStallMillis, now);
         for (RoomLink link : links) {
             checkForkFlood(link.getPeer(), now);
             Connection connection = link.getState().getConnection();
@@ -72,8 +80,11 @@ final class RoomFetcher implements Subscription.Listener {
             }
             anyMissing = true;
             Subscription subscription = link.getSubscription();
-            if (subscription.getInbound() != null) {
-                checkOwnStream(link, missingSinceMillis, now);
+            InboundStream stream = subscription.getInbound();
+            if (stream != null) {
+                if (stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING) {
+                    checkOwnStream(link, missingSinceMillis, now);
+                }
             } else if (!subscription.isFetching()) {
                 if ((gapReported || subscription.source.hasTarget())
                         && link.getPeer().isShared()
@@ -82,31 +93,59 @@ final class RoomFetcher implements Subscription.Listener {
                                         > 2 * link.getPeer().getPeriodMillis())) {
                     requireNonNull(connection).measureQueueDelay();
                 }
-                candidates.add(new Candidate(
-                        subscription.source,
-                        getRelation(link),
-                        tree.getRankInSite(link.getPeer()),
-                        getWaitStartMillis(link.getPeer(), missingSinceMillis),
-                        tree.getAbsenceStartMillis(link.getPeer())));
+                candidates.add(createCandidate(link, Math.max(missingSinceMillis, lastStallMillis), gapReported, now));
             }
         }
-        if (!candidates.isEmpty()) {
-            scheduler.startTrials(
-                    candidates,
-                    new FetchScheduler.RoomState(
-                            lastStallMillis,
-                            lastBusyMillis,
-                            streams.getTrialBudget().isExhausted(now),
-                            gapReported,
-                            isGapSourceSilent(gapReported, now),
-                            tree.getSiteRank(),
-                            findUnusedSites(links, now)),
-                    now);
-        }
+        candidates.sort(Comparator.comparingInt(
+                        (Candidate candidate) -> candidate.source().getFailureCount())
+                .thenComparing(Candidate::relation)
+                .thenComparingInt(
+                        candidate -> tree.getRankInSite(candidate.source().getPeer()))
+                .thenComparingInt(candidate -> candidate.source().getPeer().getDistanceClass()));
+        scheduler.startFetch(candidates, lastBusyMillis, streams.getLastSpuriousFetchMillis(), now);
         return anyMissing;
     }
 
-    /** Records a large pack with new events, and ends the trials that assumed that {@code peer} had stalled. */
+    private Candidate createCandidate(RoomLink link, long missingSinceMillis, boolean gapReported, long now) {
+        Peer peer = link.getPeer();
+        FetchSource source = link.getSubscription().source;
+        Relation relation = getRelation(link);
+        int rank = peer.isShared() ? tree.getSiteRank() : 0;
+        boolean soleContact = peer.isSoleContact()
+                && relation.compareTo(Relation.CONNECTED) < 0
+                && (!gapReported || source.getFailureCount() == 0);
+        boolean usable = source.hasTarget() && relation != Relation.ON_PROBATION && !peer.isOverdue();
+        return new Candidate(
+                source,
+                relation,
+                relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
+                getWaitStartMillis(peer, missingSinceMillis),
+                soleContact || (usable && hasSlowStart(peer) && isGapSourceSilent(gapReported, now)),
+                usable && isLinkUnused(peer));
+    }
+
+    /** Returns whether TCP's slow start keeps a fetch cheap until a silent source responds or times out. */
+    private static boolean hasSlowStart(Peer peer) {
+        return peer.getPeriodMillis() <= MAX_ROUND_TRIPS_PER_PERIOD * peer.getMinRoundTripMillis();
+    }
+
+    /** Whichever server brings a gap into its site also chooses the links. */
+    private boolean isLinkUnused(Peer peer) {
+        if (!peer.isShared()
+                || !peer.isOverWan()
+                || peer.isMetered()
+                || !tree.comparesLinks()
+                || !requireNonNull(peer.getConnection()).hasFeature(RangeRequest.FEATURE)) {
+            return false;
+        }
+        List<InboundStream> gapStreams = streams.listRemoteGapStreams();
+        return !gapStreams.isEmpty()
+                && gapStreams.size() < RangeScheduler.MAX_SOURCES
+                && gapStreams.stream()
+                        .allMatch(stream -> stream.supportsRanges() && !mayShareLink(peer, stream.link.getPeer()));
+    }
+
+    /** Records a large pack with new events, and ends the fetches that assumed that {@code peer} had stalled. */
     @Override
     public void handleGapPack(Peer peer, int eventBytes, long now) {
         scheduler.setEventBytes(eventBytes);
@@ -120,18 +159,19 @@ final class RoomFetcher implements Subscription.Listener {
             FetchSource other = subscription.source;
             if (!stream.link.getPeer().equals(peer)
                     && stream.link.getPeer().isShared()
-                    && other.isOnTrial()
+                    && other.isUnconfirmed()
                     && other.getReason() == FetchReason.STALLED_SOURCE
                     && other.hasProgressed(now)
-                    && stream.getBytesPerSecond() <= getRivalRate(stream, now)) {
-                subscription.yieldStream();
+                    && stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING
+                    && stream.getBytesPerSecond() <= other.getGoodput(now) * eventBytes) {
+                subscription.pauseBacklog();
             }
         }
     }
 
-    /** Ends the streams that claim a gap and have let {@code peer} deliver it, and reports the tree's failure. */
+    /** Reports the tree's failure. */
     @Override
-    public void handleWonTrial(Peer peer) {
+    public void handleFirstFetchedEvents(Peer peer) {
         RoomLink winner = getLink(peer);
         FetchReason reason = winner.getSubscription().source.getReason();
         if (reason != FetchReason.STALLED_SOURCE && reason != FetchReason.SLOW_SOURCE) {
@@ -142,17 +182,6 @@ final class RoomFetcher implements Subscription.Listener {
                 || tree.getSiteRank() == 0
                 || !winner.getSubscription().source.hasTarget()) {
             tree.recordLateTree(winner.getPeer());
-        }
-        for (RoomLink link : linksByPeer.values()) {
-            InboundStream stream = link.getSubscription().getInbound();
-            if (stream != null
-                    && stream.isReceivingGap()
-                    && !link.equals(winner)
-                    && winner.getSubscription().reportsGap()
-                    && link.getPeer().isShared()
-                    && link.getPeer().getSite().equals(winner.getPeer().getSite())) {
-                link.getSubscription().yieldStream();
-            }
         }
     }
 
@@ -167,24 +196,6 @@ final class RoomFetcher implements Subscription.Listener {
         return flooded;
     }
 
-    @Override
-    public long getRivalRate(InboundStream stream, long now) {
-        Peer peer = stream.link.getPeer();
-        long rate = getLink(peer).getSubscription().source.getRivalGoodput(now) * scheduler.getEventBytes();
-        for (InboundStream rival : scheduler.hasRecentGapPack(now) ? streams.listStreams() : List.<InboundStream>of()) {
-            if (!getLink(rival.link.getPeer()).getSubscription().isAhead()) {
-                continue;
-            }
-            if (rival.link.getPeer().getSite().equals(peer.getSite())) {
-                // Streams on a full link get equal shares, so a second one there must be clearly faster.
-                rate = Math.max(rate, 3 * rival.getBytesPerSecond() / 2);
-            } else if (stream.judge.getStanding() == StreamJudge.Standing.BEHIND) {
-                rate = Math.max(rate, rival.getBytesPerSecond());
-            }
-        }
-        return rate;
-    }
-
     private RoomLink getLink(Peer peer) {
         return requireNonNull(linksByPeer.get(peer));
     }
@@ -196,9 +207,7 @@ final class RoomFetcher implements Subscription.Listener {
             return false;
         }
         Peer source = connection.getPeer();
-        long timeoutMillis =
-                MAX_SOURCE_SILENCE_MILLIS + source.getMinRoundTripMillis() + connection.getCongestionMillis();
-        boolean silent = source.isOverdue() || (gapReported && !connection.wasHeardSince(now - timeoutMillis));
+        boolean silent = source.isOverdue() || (gapReported && streams.isSilent(connection));
         return silent && tree.getSiteRank() <= (source.isShared() || source.isOverdue() ? 0 : 1);
     }
 
@@ -242,27 +251,6 @@ final class RoomFetcher implements Subscription.Listener {
         return link.getState().getMode() == LinkMode.NONE ? Relation.CONNECTED : Relation.NEIGHBOR;
     }
 
-    private Set<String> findUnusedSites(Collection<RoomLink> links, long now) {
-        Set<String> sites = new HashSet<>();
-        if (!tree.comparesLinks()) {
-            return sites;
-        }
-        List<RoomLink> farLinks =
-                links.stream().filter(link -> link.getPeer().isShared()).toList();
-        // Whichever server brings a gap into its site also chooses the link.
-        if (tree.getSiteRank() == 0
-                || farLinks.stream().anyMatch(link -> link.getSubscription().isAhead())) {
-            farLinks.forEach(link -> sites.add(link.getPeer().getSite()));
-            farLinks.stream()
-                    .filter(link -> usesLink(link, now))
-                    .forEach(used -> farLinks.stream()
-                            .map(RoomLink::getPeer)
-                            .filter(peer -> mayShareLink(peer, used.getPeer()))
-                            .forEach(peer -> sites.remove(peer.getSite())));
-        }
-        return sites;
-    }
-
     /** The servers of a large site without labels may give it several names. Then their round trips agree within 2%. */
     private static boolean mayShareLink(Peer peer, Peer other) {
         return peer.getSite().equals(other.getSite())
@@ -271,22 +259,11 @@ final class RoomFetcher implements Subscription.Listener {
                                 < peer.getMinRoundTripMillis() / 50);
     }
 
-    /** An idle stream does not count, since its peer may withhold. */
-    private static boolean usesLink(RoomLink link, long now) {
-        Subscription subscription = link.getSubscription();
-        InboundStream stream = subscription.getInbound();
-        if (stream == null) {
-            return subscription.isFetching() || (link.getState().isTreeEdge() && !subscription.isOvertaken());
-        }
-        return stream.reportsGap()
-                || now - stream.openedMillis < 2 * link.getPeer().getPeriodMillis();
-    }
-
     /** A stream that is idle although its own peer has announced more has been misled by a fork, or withholds. */
     private static void checkOwnStream(RoomLink link, long missingSinceMillis, long now) {
         Subscription subscription = link.getSubscription();
         // At least one period, because a tip counts as missing without a look-up for that long.
-        int periodCount = subscription.hasEmptyTrial() ? 1 : IDLE_STREAM_PERIODS;
+        int periodCount = subscription.hasEmptyFetch() ? 1 : IDLE_STREAM_PERIODS;
         long idleSinceMillis = Math.max(subscription.getIdleSinceMillis(), subscription.getDelayEndMillis());
         if (now - Math.max(missingSinceMillis, idleSinceMillis)
                 > periodCount * link.getPeer().getPeriodMillis()) {

@@ -20,6 +20,7 @@ import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Presence;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.dunmore.weft.federation.wire.Message.RoomMessage;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
 import org.dunmore.weft.federation.wire.Message.UnknownRoom;
@@ -249,6 +250,9 @@ public final class RoomLink {
             case Credit credit -> {
                 sender.addCredit(credit);
                 return MESSAGE_COST;
+            }
+            case RangeRequest request -> {
+                return MESSAGE_COST + sender.handleRangeRequest(request);
             }
             case Unsubscribe _ -> sender.closeOutbound();
             case HeadsRequest _ -> {

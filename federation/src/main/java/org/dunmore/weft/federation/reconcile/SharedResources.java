@@ -3,7 +3,6 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.collection.SizedCache;
-import org.dunmore.weft.federation.catchup.TrialBudget;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -15,7 +14,6 @@ final class SharedResources {
 
     private static final int PACK_CACHE_BYTES = 2 << 20;
 
-    final TrialBudget trialBudget = new TrialBudget();
     final StreamTable streams;
     final UnprovenErasures unprovenErasures;
     final PackCompactor packCompactor = new PackCompactor();
@@ -26,6 +24,8 @@ final class SharedResources {
 
     /** When a large pack with new events was last stored in any room. */
     long lastGapPackMillis = Scheduler.DISTANT_PAST;
+
+    long lastSpuriousFetchMillis = Scheduler.DISTANT_PAST;
 
     /** When the latest period without storage ended: {@link Scheduler#NEVER} while it lasts. */
     long storageOutageEndMillis = Scheduler.DISTANT_PAST;

@@ -8,6 +8,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.RangeEnd;
 import org.dunmore.weft.federation.wire.Message.StreamStatus;
 
 /** The inbound streams of all rooms, by ID, and the routing of messages to them. */
@@ -48,6 +49,7 @@ final class StreamTable {
             case PackChunk chunk -> streams.get(chunk.streamId());
             case StreamStatus status -> streams.get(status.streamId());
             case Message.Busy busy -> streams.get(busy.streamId());
+            case RangeEnd end -> streams.get(end.streamId());
             default -> null;
         };
         if (message instanceof PackChunk chunk && chunk.packLength() > PackChunk.MAX_BYTES) {
@@ -62,6 +64,8 @@ final class StreamTable {
         if (message instanceof PackChunk chunk) {
             stream.link.addReceivedBytes(chunk.bytes().length);
             stream.receiveChunk(chunk);
+        } else if (message instanceof RangeEnd end) {
+            stream.receiveRangeEnd(end);
         } else if (message instanceof Message.Busy busy) {
             stream.recordDelay(busy.delayMillis());
         } else {

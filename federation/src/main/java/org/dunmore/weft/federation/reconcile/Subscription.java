@@ -16,8 +16,8 @@ import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.admission.RequestLimit;
 import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.catchup.FetchReason;
-import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.catchup.FetchSource;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -25,6 +25,8 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message.HeadsRequest;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
+import org.dunmore.weft.federation.wire.Message.RangeAction;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
 import org.dunmore.weft.federation.wire.Message.Status;
 import org.dunmore.weft.federation.wire.Message.Subscribe;
@@ -40,18 +42,22 @@ public final class Subscription implements InboundStream.Listener {
 
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
 
+    /** Fewer duplicates cost less than a new subscription. */
+    private static final int MAX_WASTED_BYTES = 8000;
+
+    /** A first or reassigned range can overlap another by what was in flight. */
+    private static final int MAX_RANGE_OVERLAP_BYTES = 512 << 10;
+
     /** Takes the outcomes of one subscription that concern the room's other subscriptions. */
     interface Listener {
         /** Handles a large pack from {@code peer}, whose events are mostly new and have {@code eventBytes} on average. */
         void handleGapPack(Peer peer, int eventBytes, long now);
 
-        void handleWonTrial(Peer peer);
+        /** Handles the first new events of a fetch from {@code peer}. */
+        void handleFirstFetchedEvents(Peer peer);
 
         /** Returns whether the forks of {@code peer} have flooded the room, and if so keeps it on probation. */
         boolean checkForkFlood(Peer peer, long now);
-
-        /** Returns the bytes a second that {@code stream} must reach to be of use. */
-        long getRivalRate(InboundStream stream, long now);
     }
 
     final FetchSource source;
@@ -73,8 +79,11 @@ public final class Subscription implements InboundStream.Listener {
     private @Nullable InboundStream inbound;
     private @Nullable Consumer<@Nullable Status> joinCallback;
     private String joiningUser = "";
-    /** Whether the tree's stream stays closed, because another source is ahead of it in the present gap. */
+    /** Whether the peer's backlog is not taken, because other sources deliver the present gap. */
     private boolean overtaken;
+
+    /** The bytes of the stream's recent duplicates, less half of those of its new events. */
+    private long wastedBytes;
 
     /** Whether a storage outage has ended the last stream in mid-transfer. The next outage then wastes less than a window. */
     private boolean interrupted;
@@ -111,17 +120,9 @@ public final class Subscription implements InboundStream.Listener {
         return source.isActive();
     }
 
-    boolean isAhead() {
-        return inbound != null && inbound.judge.getStanding() == StreamJudge.Standing.AHEAD && inbound.reportsGap();
-    }
-
-    boolean isOvertaken() {
-        return overtaken;
-    }
-
-    /** Returns whether a trial has caught up without a new event. */
-    boolean hasEmptyTrial() {
-        return source.isOnTrial() && inbound != null && !inbound.expectsMore();
+    /** Returns whether a fetch has caught up without a new event. */
+    boolean hasEmptyFetch() {
+        return source.isUnconfirmed() && inbound != null && !inbound.expectsMore();
     }
 
     FetchReason getReason() {
@@ -212,9 +213,7 @@ public final class Subscription implements InboundStream.Listener {
             return true;
         }
         InboundStream stream = requireNonNull(inbound);
-        if (!link.isTreeEdge()
-                && stream.judge.getStanding() != StreamJudge.Standing.AHEAD
-                && !source.admitsPack(chunk.packLength())) {
+        if (!link.isTreeEdge() && source.isUnconfirmed() && !source.admitsPack(chunk.packLength())) {
             restartStream();
             // An offer states no size, so its gap may be large.
             if (!source.hasTarget() && source.getReason() != FetchReason.OFFER) {
@@ -226,18 +225,45 @@ public final class Subscription implements InboundStream.Listener {
         long now = local.getNow();
         source.recordChunk(now);
         peer.recordPackChunk(chunk.bytes().length);
-        if (stream.judge.judgeChunk(chunk.bytes().length, listener.getRivalRate(stream, now))) {
-            yieldStream();
+        if (stream.ranges.getMode() == InboundRanges.Mode.PAUSED
+                && now - stream.ranges.getRequestMillis() > peer.getPeriodMillis()) {
+            // Only the end of the stream stops a pack that has begun.
+            restartStream();
             return false;
         }
         return true;
     }
 
-    /** Closes the stream for as long as another source delivers the present gap. */
-    void yieldStream() {
-
+    /** A tree edge stays open for live events, unless its peer cannot pause. A fetch ends. */
+    @Override
+    public void pauseBacklog() {
         overtaken = true;
-        restartStream();
+        InboundStream stream = inbound;
+        if (stream == null || !link.isTreeEdge() || !stream.supportsRanges()) {
+            restartStream();
+        } else if (stream.ranges.getMode() != InboundRanges.Mode.PAUSED) {
+            stream.requestRange(RangeAction.PAUSE, 0, ChainVector.listChainLengths(local.room()), List.of());
+            timer.wakeNow();
+        }
+    }
+
+    @Override
+    public void finishRanges() {
+        if (source.isActive() && source.getReason() == FetchReason.UNUSED_LINK) {
+            source.pauseFetch();
+        }
+        InboundStream stream = requireNonNull(inbound);
+        if (isStreamNeeded() && stream.ranges.isClaimStored()) {
+            stream.requestRange(RangeAction.FOLLOW, 0, ChainVector.listChainLengths(local.room()), List.of());
+            stream.retryDeferredItems();
+        } else {
+            cancelInbound();
+        }
+        timer.wakeNow();
+    }
+
+    private boolean isStreamNeeded() {
+        return link.isTreeEdge() || source.isActive() || joinCallback != null;
     }
 
     /** Drops the stream and whatever is in flight. A tree edge subscribes again after a delay. */
@@ -290,7 +316,7 @@ public final class Subscription implements InboundStream.Listener {
     public void recordUnprovenErasure(EventId eventId, String cause) {
         streams.getUnprovenErasures()
                 .addRefusal(new UnprovenErasures.Refusal(roomId, peer, eventId, cause, local.getNow()));
-        // Without a lost trial, only the suspension delays the next fetch, and an accepted code lifts that.
+        // Without a backoff, only the suspension delays the next fetch, and an accepted code lifts that.
         source.cancelFetch();
         recordUnprovenFault(cause);
     }
@@ -319,7 +345,7 @@ public final class Subscription implements InboundStream.Listener {
 
     @Override
     public void recordImport(int eventCount, int byteCount, PackImport packImport) {
-        boolean useful = StreamJudge.isUseful(eventCount, packImport);
+        boolean useful = 2 * packImport.getNewCount() >= eventCount;
         Connection connection = link.getConnection();
         if (connection != null && peer.isShared() && byteCount >= PackSizes.MIN_GAP_PACK_BYTES && !useful) {
             advertiser.reportDuplicates(connection, local.getNow());
@@ -339,24 +365,34 @@ public final class Subscription implements InboundStream.Listener {
             listener.handleGapPack(peer, byteCount / eventCount, now);
         }
         if (source.recordPack(useful, now)) {
-            listener.handleWonTrial(peer);
+            listener.handleFirstFetchedEvents(peer);
         }
 
-        if (stream.judge.checkReplay(packImport)
+        if (stream.replays.checkReplay(packImport)
                 && budget.recordReplay((long) byteCount * streams.countServersOnLinkTo(peer), now)) {
             recordProvenFault("replayed events that the subscription had excluded");
             return;
         }
-        if (stream.judge.judgePack(
-                eventCount,
-                byteCount,
-                packImport,
-                stream.isCaughtUp(),
-                source.isActive() && streams.hasQueuedPacks())) {
-            if (source.isActive() && source.getLossCount() == 0 && !link.isOnProbation() && !peer.isOverWan()) {
-                streams.getTrialBudget().recordNeedlessTrial(now);
+        // Before CAUGHT_UP, duplicates that the heads did not show, as of old forks, would come again after a restart.
+        // A tree edge keeps its live duplicates: the faster source may be hostile, and stop at any time.
+        if ((stream.isCaughtUp() || stream.replays.hasOvertakenEvents(packImport) || newCount == eventCount)
+                && (gapPack || !link.isTreeEdge())) {
+            long newBytes = (long) byteCount * newCount / eventCount;
+            wastedBytes = Math.max(
+                    0, wastedBytes + (byteCount - newBytes) - (link.isTreeEdge() ? 2 * newBytes : newBytes / 2));
+        }
+        if (peer.isShared() && now - stream.openedMillis < peer.getPeriodMillis()) {
+            // The first packs repeat what has arrived since the subscription left.
+            wastedBytes = 0;
+        }
+        int maxWastedBytes =
+                stream.ranges.getMode() == InboundRanges.Mode.BOUNDED ? MAX_RANGE_OVERLAP_BYTES : MAX_WASTED_BYTES;
+        if (wastedBytes > maxWastedBytes) {
+            wastedBytes = 0;
+            if (source.isActive() && source.getFailureCount() == 0 && !link.isOnProbation() && !peer.isOverWan()) {
+                streams.recordSpuriousFetch(now);
             }
-            yieldStream();
+            pauseBacklog();
         }
     }
 
@@ -386,7 +422,7 @@ public final class Subscription implements InboundStream.Listener {
     private void endFetch() {
         cancelInbound();
         if (source.isActive()) {
-            source.recordLoss(local.getNow());
+            source.recordFailure(local.getNow());
         }
     }
 
@@ -428,15 +464,22 @@ public final class Subscription implements InboundStream.Listener {
             pauseStream();
             return Scheduler.NEVER;
         }
-        if (inbound == null || !inbound.hasQueuedItems()) {
+        if (inbound == null || !(inbound.hasQueuedItems() || inbound.ranges.getMode() == InboundRanges.Mode.BOUNDED)) {
             source.expireFetch(inbound != null && inbound.expectsMore(), getFetchDelayEndMillis(), now);
         }
         if (link.isSuspended()) {
             return budget.getSuspendedUntil();
         }
-        if (!link.isTreeEdge() && !source.isActive() && joinCallback == null) {
+        if (!isStreamNeeded()) {
             cancelInbound();
             return Scheduler.NEVER;
+        }
+        overtaken = overtaken && streams.isStoringGap();
+        if (inbound != null && inbound.ranges.getMode() == InboundRanges.Mode.PAUSED) {
+            if (!overtaken && now - inbound.ranges.getRequestMillis() >= UpdateTimer.BUSY_INTERVAL_MILLIS) {
+                finishRanges();
+            }
+            return now + UpdateTimer.BUSY_INTERVAL_MILLIS;
         }
         if (inbound != null) {
             boolean inTransfer = inbound.getBacklogCount() > 0 || inbound.reportsGap();
@@ -453,7 +496,6 @@ public final class Subscription implements InboundStream.Listener {
         if (now < restartBackoff.getEndMillis()) {
             return restartBackoff.getEndMillis();
         }
-        overtaken = overtaken && streams.isStoringGap();
         if (!source.isActive() && joinCallback == null && (overtaken || streams.isFetchingGapFromSiteOf(peer))) {
             // The neighbors of a lagging relay all hold what it lacks. A copy from each would make it lag further.
             return now + UpdateTimer.BUSY_INTERVAL_MILLIS;
@@ -470,9 +512,9 @@ public final class Subscription implements InboundStream.Listener {
         return Scheduler.NEVER;
     }
 
-    /** Returns until when the silence of a fetch is excused. A delayed trial continues only if no other source delivers. */
+    /** Returns until when the silence of a fetch is excused. An unconfirmed fetch continues only if no other source delivers. */
     private long getFetchDelayEndMillis() {
-        if (inbound == null || (source.isOnTrial() && streams.hasRival(inbound))) {
+        if (inbound == null || (source.isUnconfirmed() && streams.hasRival(inbound))) {
             return Scheduler.DISTANT_PAST;
         }
         // On a WAN between sites, chunks follow the link's rate and count as progress, and the period includes its
@@ -483,7 +525,14 @@ public final class Subscription implements InboundStream.Listener {
     private void openInbound(Connection current) {
         LOG.debug("{}: subscribing to {} at {}: {}", local.getServerName(), roomId, peer.getName(), getReason());
 
-        byte[] prefix = streams.takePartialPack();
+        boolean sharesGap = source.isActive()
+                && source.countMissingEvents(local.getNow()) > 0
+                && peer.isShared()
+                && peer.isOverWan()
+                && current.hasFeature(RangeRequest.FEATURE)
+                && streams.listRemoteGapStreams().stream().anyMatch(InboundStream::supportsRanges);
+        wastedBytes = 0;
+        byte[] prefix = sharesGap ? null : streams.takePartialPack();
         inbound = streams.openStream(link, this, current, prefix);
 
         if (peer.isShared()) {
@@ -495,17 +544,20 @@ public final class Subscription implements InboundStream.Listener {
         }
         List<Head> heads = current.getIdShortener()
                 .shortenHeads(HeadsBuilder.buildHeads(local.room(), suspectedForkOrigins), local.context());
-        inbound.judge.setHeadsComplete(suspectedForkOrigins.isEmpty() && heads.size() < Head.MAX_COUNT);
-        // On a fast path a whole window arrives before the first pack shows that the trial has lost.
-        int creditBytes = interrupted
-                ? inbound.rampCredit()
-                : source.isOnTrial() && FetchScheduler.hasShortPath(peer)
-                        ? inbound.withholdCredit()
-                        : inbound.getWindowBytes();
+        inbound.replays.setHeadsComplete(suspectedForkOrigins.isEmpty() && heads.size() < Head.MAX_COUNT);
+        int creditBytes = sharesGap ? inbound.awaitFirstRange() : selectInitialCredit(inbound);
         interrupted = false;
         current.sendMessage(
                 new Subscribe(roomId, inbound.id, joinCallback == null, joiningUser, heads, resumePoint, creditBytes));
         current.chargeOverhead(HeadsBuilder.estimateCost(local.room(), heads), "subscriptions");
+    }
+
+    private int selectInitialCredit(InboundStream stream) {
+        if (interrupted) {
+            return stream.rampCredit();
+        }
+        // On a LAN a whole window arrives before the first pack shows that the fetch is spurious.
+        return source.isUnconfirmed() && !peer.isOverWan() ? stream.withholdCredit() : stream.getWindowBytes();
     }
 
     void cancelInbound() {

@@ -187,6 +187,48 @@ public sealed interface Message {
     record Unsubscribe(RoomId roomId) implements RoomMessage {}
 
     /**
+     * Divides the backlog of a stream into ranges, so that several sources can share a gap.
+     *
+     * @param eventCount the size of a {@link RangeAction#NEXT} range, which ends at the source's next cut point
+     * @param start the events that the sender holds or has assigned to a source
+     * @param end the events that a {@link RangeAction#REASSIGN} range must reach; otherwise empty
+     */
+    record RangeRequest(
+            RoomId roomId,
+            int streamId,
+            RangeAction action,
+            int eventCount,
+            List<ChainLength> start,
+            List<ChainLength> end)
+            implements RoomMessage {
+        public static final String FEATURE = "ranges";
+        public static final int MAX_EVENTS = 65_536;
+    }
+
+    /** What a {@link RangeRequest} asks for. A {@link RangeEnd} answers the first two. */
+    enum RangeAction {
+        /** The next events of the source's log after {@code start}. */
+        NEXT,
+        /** The events from {@code start} to {@code end}, ahead of the other ranges, because another source is late. */
+        REASSIGN,
+        /** Drops the unsent ranges. Only live events follow. */
+        PAUSE,
+        /** All events after {@code start}, without further requests. */
+        FOLLOW
+    }
+
+    /**
+     * Precedes the packs of a range.
+     *
+     * @param isResponse false if no request has caused it, and it only reports a new backlog
+     * @param unsentCount the events of all ranges whose packs have not begun
+     * @param backlogCount the events that the sender holds beyond those ranges
+     * @param end the length after the range of each chain that is then longer than in the request's {@code start}
+     */
+    record RangeEnd(int streamId, boolean isResponse, int unsentCount, int backlogCount, List<ChainLength> end)
+            implements Message {}
+
+    /**
      * A part of a pack.
      *
      * @param backlogCount the events that wait in the stream after this pack

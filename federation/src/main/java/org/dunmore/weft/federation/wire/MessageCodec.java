@@ -20,7 +20,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Pack;
 import org.dunmore.weft.federation.wire.Message.Announce;
 import org.dunmore.weft.federation.wire.Message.Backlog;
-import org.dunmore.weft.federation.wire.Message.ChainLength;
 import org.dunmore.weft.federation.wire.Message.Credit;
 import org.dunmore.weft.federation.wire.Message.DirectoryDigest;
 import org.dunmore.weft.federation.wire.Message.DirectoryRecords;
@@ -115,9 +114,9 @@ public final class MessageCodec {
             case Announce m ->
                 writeHeader(17, m, out)
                         .writeList(m.tips(), EventId::write)
-                        .writeList(
-                                m.chainLengths(),
-                                (chain, w) -> w.writeInt(chain.keyPrefix()).writeVarint(chain.length()));
+                        .writeList(m.chainLengths(), RangeCodec::writeChainLength);
+            case Message.RangeRequest m -> RangeCodec.writeRequest(m, writeHeader(RangeCodec.REQUEST, m, out));
+            case Message.RangeEnd m -> RangeCodec.writeEnd(m, out.writeByte(RangeCodec.END));
             case Message.DirectPack m -> writeHeader(150, m, out).writeSizedBytes(m.pack());
             case Presence m -> writeHeader(18, m, out).writeList(m.memberHashes(), (hash, w) -> w.writeInt(hash));
             case Subscribe m -> writeSubscribe(m, writeHeader(19, m, out));
@@ -304,14 +303,9 @@ public final class MessageCodec {
             case 15 -> new RoomProofRequest(RoomId.read(in));
 
             case 16 -> new Link(RoomId.read(in), readEnum(LinkMode.values(), in));
-            case 17 ->
-                new Announce(
-                        RoomId.read(in),
-                        readTips(in),
-                        in.readList(
-                                Announce.MAX_CHAIN_LENGTHS,
-                                "chain count",
-                                r -> new ChainLength(r.readInt(), r.readVarint())));
+            case 17 -> new Announce(RoomId.read(in), readTips(in), RangeCodec.readChainLengths(in));
+            case RangeCodec.REQUEST -> RangeCodec.readRequest(in);
+            case RangeCodec.END -> RangeCodec.readEnd(in);
             case 150 ->
                 new Message.DirectPack(RoomId.read(in), in.readSizedBytes(Message.DirectPack.MAX_BYTES, "pack length"));
             case 18 ->

@@ -104,6 +104,17 @@ public final class PackCodec {
         return readEventCount(new ByteReader(prefix, DensePacks.isDense(prefix) ? 1 : 0, prefix.length));
     }
 
+    /** Returns the IDs that a columnar or dense {@code pack} cites outside itself, without decoding its events. */
+    public static List<EventId> readExternalIds(byte[] pack) {
+        ByteReader input = new ByteReader(pack, DensePacks.isDense(pack) ? 1 : 0, pack.length);
+        int eventCount = readEventCount(input);
+        return readExternalIds(new ByteReader(Compression.readBlock(input, MAX_BYTES)), eventCount);
+    }
+
+    private static List<EventId> readExternalIds(ByteReader binaryColumn, int eventCount) {
+        return binaryColumn.readList(eventCount * (Event.MAX_PARENTS + 1), "external ID count", EventId::read);
+    }
+
     static int readEventCount(ByteReader input) {
         return input.readVarint(Pack.MAX_EVENTS, "event count");
     }
@@ -278,8 +289,7 @@ public final class PackCodec {
         }
 
         Pack decodePack() {
-            List<EventId> externalIds =
-                    columns[BINARY].readList(eventCount * (Event.MAX_PARENTS + 1), "external ID count", EventId::read);
+            List<EventId> externalIds = readExternalIds(columns[BINARY], eventCount);
             List<byte[]> certificates = columns[BINARY].readList(
                     eventCount,
                     "certificate count",

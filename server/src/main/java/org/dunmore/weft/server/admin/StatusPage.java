@@ -146,7 +146,7 @@ final class StatusPage {
             case OFFER -> "it offered an event";
             case STALLED_SOURCE -> "no other source is delivering";
             case SLOW_SOURCE -> "the previous source was too slow";
-            case UNUSED_LINK -> "its link was unused and may be faster";
+            case UNUSED_LINK -> "its link carries part of the gap";
         };
         return Html.format(
                 "<br>from {} at {} kbit/s: {}",

@@ -1,0 +1,63 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Site d returns over three links of 1 Mbit/s, of which one alone needs 47 s for the gap. Times are simulated. */
+class SeveralLinksTest {
+    private static final int BATCH_COUNT = 200;
+    private static final int BATCH_SIZE = 50;
+    private static final int BODY_BYTES = 1000;
+
+    /** Random letters compress to 4.7 bits each. */
+    private static final long COPY_BYTES = (long) (BATCH_COUNT * BATCH_SIZE * (BODY_BYTES * 4.7 / 8));
+
+    private final TreeFixture fixture = new TreeFixture("abcd");
+    private final Simulation simulation = fixture.simulation;
+    private long receivedBytes;
+
+    @Test
+    void linksShareOneCopyOfTheGap() {
+        RoomId roomId = startHeal();
+
+        assertThat(simulation.awaitConvergence(roomId, simulation.getServers())).isLessThan(30_000);
+        assertThat(receivedBytes).isBetween(COPY_BYTES, COPY_BYTES * 115 / 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void rangesOfAPausedSourceAreReassigned(int sourceIndex) {
+        RoomId roomId = startHeal();
+        simulation.runUntil(() -> receivedBytes > COPY_BYTES / 3, 60_000, () -> "no transfer");
+
+        simulation.getServer(sourceIndex).getProcess().setPaused(true);
+
+        assertThat(simulation.awaitConvergence(roomId, simulation.selectServers((sourceIndex + 1) % 3, 3)))
+                .isLessThan(35_000);
+        assertThat(receivedBytes).isLessThan(COPY_BYTES * 13 / 10);
+    }
+
+    private RoomId startHeal() {
+        List.of("ad", "bd", "cd").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
+        RoomId roomId = fixture.startServers().createRankedRoom(0, 1, 2, 3);
+        fixture.cutSites("abc", "d");
+        for (int batch = 0; batch < BATCH_COUNT; batch++) {
+            simulation.awaitResult(simulation.getUser(batch % 3).sendMessages(roomId, BATCH_SIZE, BODY_BYTES));
+        }
+        simulation.runFor(30_000);
+        simulation.addFrameListener((_, target, frame) -> {
+            if (target.getIndex() == 3 && MessageCodec.decode(frame) instanceof Message.PackChunk chunk) {
+                receivedBytes += chunk.bytes().length;
+            }
+        });
+        fixture.network.healNetwork();
+        return roomId;
+    }
+}
