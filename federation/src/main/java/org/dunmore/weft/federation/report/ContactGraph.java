@@ -169,6 +169,8 @@ final class ContactGraph {
                     .put(
                             createKey(name),
                             new ByteWriter().writeLong(outage.lastContactMillis).toByteArray());
+            // After a crash, the reports from before the outage would otherwise show the server as reachable.
+            context.scheduler().runAfterSync(() -> {});
         }
         return new Outage(outage.startMillis, true, outage.lastContactMillis);
     }
