@@ -148,11 +148,12 @@ class UncomparedServerTest {
     /** The eraser and the automatic seal take such permits. */
     @Test
     void unusedSendPermitDoesNotKeepARoomFromWaiting() {
+        // On a path that was measured as a LAN, the whole gap can precede the proof.
+        simulation.getNetwork().addLink(simulation.selectServers(0), List.of(server), 256_000, 50, 0);
         Fixture fixture = Fixture.createFixture(simulation, 2);
         SimulatedServer.Snapshot snapshot = server.takeSnapshot();
         EventId eventId = fixture.sendMessages(1, 3000);
         fixture.awaitConvergence(0, 1);
-        fixture.getNetwork().addLink(simulation.selectServers(0), List.of(server), 256_000, 50, 0);
         fixture.splitNetwork(1);
         fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
         CompletableFuture<Void> permit = server.getNode().prepareSend(fixture.roomId());
