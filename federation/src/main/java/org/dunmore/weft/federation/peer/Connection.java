@@ -48,6 +48,8 @@ public final class Connection {
     /** A flood costs each server about 250 KB before it is refused, so this keeps it to 50 kB/s for a site. */
     private static final int WAN_REFUSAL_FACTOR = 5;
 
+    private static final int MAX_TREE_HOP_COUNT = 8;
+
     private static final int ROOM_ALLOWANCE_COST = 2500;
     private static final int ROOM_ALLOWANCE_BYTES = 1000;
 
@@ -265,6 +267,11 @@ public final class Connection {
     /** Returns a multiple of how late the peer's responses have recently been, or 0 on a link without congestion. */
     public long getCongestionMillis() {
         return Math.max(liveness.getCongestionMillis(), getBatchIntervalMillis());
+    }
+
+    /** Returns how much longer an event takes through a tree of servers that are as short of CPU time as this one. */
+    long getOverloadDelayMillis() {
+        return MAX_TREE_HOP_COUNT * scheduler.getOverloadMillis();
     }
 
     /** Proposes a {@link BatchInterval} with the next frame. */

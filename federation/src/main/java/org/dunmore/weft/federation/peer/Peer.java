@@ -241,7 +241,8 @@ public final class Peer {
         return connection == null
                 ? path.getPeriodMillis(isShared(), Scheduler.NEVER)
                 : path.getPeriodMillis(isShared(), connection.liveness.getLastHeardMillis())
-                        + connection.getCongestionMillis();
+                        + connection.getCongestionMillis()
+                        + connection.getOverloadDelayMillis();
     }
 
     /** Like {@link #getPeriodMillis}, but by the latest TCP handshake, so it needs no connection and late responses do not extend it. */

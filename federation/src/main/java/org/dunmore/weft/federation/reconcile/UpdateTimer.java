@@ -13,6 +13,9 @@ final class UpdateTimer {
     private static final long COALESCE_MILLIS = 20;
     private static final long TICK_MILLIS = 250;
 
+    /** The least time between two updates, as a multiple of {@link Scheduler#getOverloadMillis}. */
+    private static final int OVERLOAD_PAUSE_FACTOR = 4;
+
     final TreeSchedule treeSchedule = new TreeSchedule();
 
     private final Scheduler scheduler;
@@ -22,23 +25,27 @@ final class UpdateTimer {
     private long fullUpdateMillis;
 
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
+    private long lastUpdateMillis = Scheduler.DISTANT_PAST;
     private long lastTurnMillis = Scheduler.DISTANT_PAST;
 
     UpdateTimer(Scheduler scheduler, Runnable update) {
         this.scheduler = scheduler;
-        alarm = new Alarm(scheduler, update);
+        alarm = new Alarm(scheduler, () -> {
+            lastUpdateMillis = scheduler.getNow();
+            update.run();
+        });
     }
 
     void wakeNow() {
         fullUpdateMillis = 0;
         treeSchedule.recordChange(scheduler.getNow());
-        alarm.wakeNow();
+        scheduleUpdate(scheduler.getNow());
     }
 
     void wakeSoon() {
         fullUpdateMillis = 0;
         treeSchedule.recordChange(scheduler.getNow());
-        alarm.wakeAfter(COALESCE_MILLIS);
+        scheduleUpdate(scheduler.getNow() + COALESCE_MILLIS);
     }
 
     void wakeLater() {
@@ -52,11 +59,15 @@ final class UpdateTimer {
 
     /** All rooms of a server share the ticks, so their updates run in one pass and their announcements share packets. */
     private void wakeAtTick(int tickCount) {
-        alarm.wakeAt((Math.floorDiv(scheduler.getNow(), TICK_MILLIS) + tickCount) * TICK_MILLIS);
+        scheduleUpdate((Math.floorDiv(scheduler.getNow(), TICK_MILLIS) + tickCount) * TICK_MILLIS);
     }
 
     void wakeAt(long timeMillis) {
-        alarm.wakeAt(timeMillis);
+        scheduleUpdate(timeMillis);
+    }
+
+    private void scheduleUpdate(long timeMillis) {
+        alarm.wakeAt(Math.max(timeMillis, lastUpdateMillis + OVERLOAD_PAUSE_FACTOR * scheduler.getOverloadMillis()));
     }
 
     /** Returns true once in 10 s while the room is active, and always once it has been silent for that long. */

@@ -17,6 +17,9 @@ public final class Scheduler {
     /** A time before any other, from which a time can be subtracted without overflow. */
     public static final long DISTANT_PAST = Long.MIN_VALUE / 2;
 
+    /** Six hops at this send interval stay below the usual time after which an announced event counts as withheld. */
+    public static final long MAX_ORDINARY_SEND_MILLIS = 100;
+
     /** A timer that runs this late shows that the process was paused or short of CPU. */
     private static final long STALL_MILLIS = 400;
 
@@ -94,6 +97,14 @@ public final class Scheduler {
     /** Returns the least time between two batches of live events on one connection. */
     public long getSendIntervalMillis() {
         return sendIntervalMillis;
+    }
+
+    /**
+     * Returns the part of the send interval above {@link #MAX_ORDINARY_SEND_MILLIS}. It is positive only on a machine with
+     * several busy processes for each core.
+     */
+    public long getOverloadMillis() {
+        return Math.max(0, sendIntervalMillis - MAX_ORDINARY_SEND_MILLIS);
     }
 
     public void setSendIntervalMillis(long millis) {
