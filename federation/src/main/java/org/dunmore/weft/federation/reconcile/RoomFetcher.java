@@ -93,7 +93,7 @@ final class RoomFetcher implements Subscription.Listener {
                                         > 2 * link.getPeer().getPeriodMillis())) {
                     requireNonNull(connection).measureQueueDelay();
                 }
-                candidates.add(createCandidate(link, Math.max(missingSinceMillis, lastStallMillis), gapReported, now));
+                candidates.add(createCandidate(link, Math.max(missingSinceMillis, lastStallMillis), gapReported));
             }
         }
         candidates.sort(Comparator.comparingInt(
@@ -106,7 +106,7 @@ final class RoomFetcher implements Subscription.Listener {
         return anyMissing;
     }
 
-    private Candidate createCandidate(RoomLink link, long missingSinceMillis, boolean gapReported, long now) {
+    private Candidate createCandidate(RoomLink link, long missingSinceMillis, boolean gapReported) {
         Peer peer = link.getPeer();
         FetchSource source = link.getSubscription().source;
         Relation relation = getRelation(link);
@@ -120,7 +120,7 @@ final class RoomFetcher implements Subscription.Listener {
                 relation,
                 relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
                 getWaitStartMillis(peer, missingSinceMillis),
-                soleContact || (usable && hasSlowStart(peer) && isGapSourceSilent(gapReported, now)),
+                soleContact || (usable && hasSlowStart(peer) && isGapSourceSilent(gapReported)),
                 usable && isLinkUnused(peer));
     }
 
@@ -201,7 +201,7 @@ final class RoomFetcher implements Subscription.Listener {
     }
 
     /** The source of a gap is pinged whenever it pauses. Only its successor acts on its silence. */
-    private boolean isGapSourceSilent(boolean gapReported, long now) {
+    private boolean isGapSourceSilent(boolean gapReported) {
         Connection connection = lastGapSource == null ? null : lastGapSource.getConnection();
         if (connection == null) {
             return false;
