@@ -131,7 +131,7 @@ public final class TreeDissemination implements Dissemination {
 
     /**
      * A hostile member asks every server to follow it. So only the top members of a site follow a server of another
-     * site, and only one from each, besides one that has won a trial.
+     * site, and only one from each, besides one that has delivered what the tree did not.
      */
     @Override
     public boolean acceptsChild(LinkState link) {
@@ -160,7 +160,10 @@ public final class TreeDissemination implements Dissemination {
                         .noneMatch(other -> other.getState().isEager()
                                 && other.getPeer().getSite().equals(child.getSite())
                                 && preference.compare(other.getPeer(), child) < 0
-                                && !ParentSearch.isLate(other.getPeer()))
+                                && !ParentSearch.isLate(other.getPeer())
+                                // Its request may have been in flight at a cut. In a heal, its answer waits in a queue.
+                                && (peers.isHealing()
+                                        || !other.getSubscription().isUnanswered()))
                 && (!peers.isHealing()
                         || getSiteRank() == 0
                         || topology.getRankInSite(child) == 0

@@ -120,6 +120,15 @@ public final class Subscription implements InboundStream.Listener {
         return source.isActive();
     }
 
+    /** Returns whether the peer, which answers a subscription at once, has not done so within a round trip and a tenth. */
+    public boolean isUnanswered() {
+        long roundTripMillis = peer.getMinRoundTripMillis();
+        return inbound != null
+                && !inbound.connection.wasHeardSince(inbound.openedMillis + roundTripMillis)
+                && local.getNow() - inbound.openedMillis
+                        > roundTripMillis + roundTripMillis / 10 + inbound.connection.getCongestionMillis();
+    }
+
     /** Returns whether a fetch has caught up without a new event. */
     boolean hasEmptyFetch() {
         return source.isUnconfirmed() && inbound != null && !inbound.expectsMore();

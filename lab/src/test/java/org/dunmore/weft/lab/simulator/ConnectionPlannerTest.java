@@ -126,10 +126,14 @@ class ConnectionPlannerTest {
         sites.fixture.simulation().runFor(2500);
 
         // A server that already awaits a response needs no ping, and times out before those that sent one.
-        List<SimulatedServer> otherServers = sites.west.stream().filter(server -> !pingSenders.contains(server)).toList();
+        List<SimulatedServer> otherServers = sites.west.stream()
+                .filter(server -> !pingSenders.contains(server))
+                .toList();
         sites.fixture.simulation().runFor(2500);
         assertThat(sites.west).anyMatch(server -> !otherServers.contains(server));
-        assertThat(otherServers).noneMatch(server -> server.getNode().getPeerStatuses().stream().anyMatch(peer -> peer.connected() && peer.name().equals(member.getName())));
+        assertThat(otherServers)
+                .noneMatch(server -> server.getNode().getPeerStatuses().stream()
+                        .anyMatch(peer -> peer.connected() && peer.name().equals(member.getName())));
     }
 
     /** The metered server 3 retries its dead parents, which alone would take its whole budget. */
