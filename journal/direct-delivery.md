@@ -42,3 +42,8 @@ The [backoff of blocked pairs](../docs/connections.md#blocked-pairs) took the di
 - **No exception for heals.** Generated camp network 1, whose live load fills an uplink of 70 kbit/s, did not heal in 300 s against 141. A late parent there means a full uplink, and each new subscription and direct pack adds to it.
   Camps therefore send and receive no direct packs, and keep their parent during a heal. Networks 1 to 6 then took 126, 65, 2, 24, 47 and 12 s, against 141, 66, 2, 24, 59 and 12.
 - **Lazy links of a camp only to the hub.** Two camps then had no connection when the hub was cut off, and missed the bound.
+
+## A child whose request was in flight at the cut
+
+With ranges, seed 8 of `LateDeliveryTest` took 3,000 ms against 2,900. A site's top server follows one child from each other site. It had just accepted one that the cut then took, and refused the live one for 890 ms, until the first was late.
+A subscription is answered at once, so outside a heal a child that has not answered within a round trip and a tenth no longer excludes another. All 16 cases are then within the limit; `sideDeliversWithinTwoSecondsOfACutInEveryRoom` still fails.

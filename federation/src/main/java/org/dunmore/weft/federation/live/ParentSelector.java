@@ -42,7 +42,7 @@ final class ParentSelector {
     private long parentSinceMillis;
     private long pongCheckMillis;
 
-    /** A neighbor that has won a trial, and how many events the parent had delivered by then. */
+    /** A neighbor that has delivered what the tree did not, and how many events the parent had delivered by then. */
     private @Nullable Peer challenger;
 
     private long parentEventCount;
