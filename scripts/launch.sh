@@ -54,6 +54,7 @@ case ${1-} in
     trap 'rm -rf "$training_directory" "$cache_file.new"*' EXIT
     # A server keeps each method at the compiler that the training used. Training with C2 would enlarge the cache by 3.5 MiB.
     options+=(-XX:CompileCommand=quiet '-XX:CompileCommand=exclude,sun.security.provider.'{DigestBase,SHA2}'::*')
+    options+=('-XX:CompileCommand=exclude,java.lang.invoke.DirectMethodHandle::allocateInstance')
     if ! timeout --verbose 1800 "$JAVA_HOME/bin/java" "${server_options[@]}" "${options[@]}" \
       "-XX:AOTCacheOutput=$cache_file.new" -cp "$server_classpath" org.dunmore.weft.server.cli.TrainingRun \
       "$training_directory" >"$training_directory/log" 2>&1; then
