@@ -28,7 +28,7 @@ final class LinkAdvertiser {
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
     private static final int BUSY_GROWTH_COUNT = 12;
-    private static final long MIN_LAZY_INTERVAL_MILLIS = 1000;
+    static final long MIN_LAZY_INTERVAL_MILLIS = 1000;
     private static final long MAX_LAZY_INTERVAL_MILLIS = 5000;
     private static final long SLOW_INTERVAL_MILLIS = 20_000;
     private static final long DISK_POLL_MILLIS = 50;
@@ -230,6 +230,7 @@ final class LinkAdvertiser {
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
             dueMillis = Math.max(dueMillis, postponedUntilMillis);
         }
+        dueMillis = Scheduler.roundDownToTick(dueMillis);
         if (now < dueMillis) {
             return dueMillis;
         }
@@ -260,7 +261,7 @@ final class LinkAdvertiser {
         // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
         boolean urgent = largeGrowth || isLazy() || lastAnnounceMillis == Scheduler.DISTANT_PAST;
         sendAnnouncement(current, largeGrowth, urgent ? 0 : Math.min(interval / 2, MAX_BATCH_DELAY_MILLIS), now);
-        return announcedAllTips ? Scheduler.NEVER : now + interval;
+        return announcedAllTips ? Scheduler.NEVER : Scheduler.roundDownToTick(now + interval);
     }
 
     private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {

@@ -11,7 +11,9 @@ final class UpdateTimer {
     private static final long FULL_UPDATE_INTERVAL_MILLIS = 2000;
     private static final long TURN_INTERVAL_MILLIS = 10_000;
     private static final long COALESCE_MILLIS = 20;
-    private static final long TICK_MILLIS = 250;
+
+    /** No link announces more often, so live events need no more updates. A later deadline is routine, and waits for a tick. */
+    private static final long ROUTINE_INTERVAL_MILLIS = LinkAdvertiser.MIN_LAZY_INTERVAL_MILLIS;
 
     final TreeSchedule treeSchedule = new TreeSchedule();
 
@@ -22,6 +24,7 @@ final class UpdateTimer {
     private long fullUpdateMillis;
 
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
+    private long appendUpdateMillis = Scheduler.DISTANT_PAST;
     private long lastTurnMillis = Scheduler.DISTANT_PAST;
 
     UpdateTimer(Scheduler scheduler, Runnable update) {
@@ -42,21 +45,20 @@ final class UpdateTimer {
     }
 
     void wakeLater() {
-        wakeAtTick(2);
+        alarm.wakeAt(scheduler.getNextTickMillis() + Scheduler.TICK_MILLIS);
     }
 
-    void wakeAfterAppend() {
+    void wakeAfterAppend(boolean isGap) {
         lastAppendMillis = scheduler.getNow();
-        wakeAtTick(1);
-    }
-
-    /** All rooms of a server share the ticks, so their updates run in one pass and their announcements share packets. */
-    private void wakeAtTick(int tickCount) {
-        alarm.wakeAt((Math.floorDiv(scheduler.getNow(), TICK_MILLIS) + tickCount) * TICK_MILLIS);
+        if (appendUpdateMillis <= lastAppendMillis) {
+            appendUpdateMillis = Math.max(scheduler.getNextTickMillis(), appendUpdateMillis + ROUTINE_INTERVAL_MILLIS);
+        }
+        alarm.wakeAt(isGap ? scheduler.getNextTickMillis() : appendUpdateMillis);
     }
 
     void wakeAt(long timeMillis) {
-        alarm.wakeAt(timeMillis);
+        boolean isRoutine = timeMillis - scheduler.getNow() > ROUTINE_INTERVAL_MILLIS;
+        alarm.wakeAt(isRoutine ? Scheduler.roundDownToTick(timeMillis + Scheduler.TICK_MILLIS - 1) : timeMillis);
     }
 
     /** Returns true once in 10 s while the room is active, and always once it has been silent for that long. */

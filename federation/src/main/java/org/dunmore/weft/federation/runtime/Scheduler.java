@@ -17,6 +17,9 @@ public final class Scheduler {
     /** A time before any other, from which a time can be subtracted without overflow. */
     public static final long DISTANT_PAST = Long.MIN_VALUE / 2;
 
+    /** Routine work of all rooms and peers runs at multiples of this time, so that it shares wake-ups and packets. */
+    public static final long TICK_MILLIS = 250;
+
     /** A timer that runs this late shows that the process was paused or short of CPU. */
     private static final long STALL_MILLIS = 400;
 
@@ -42,6 +45,15 @@ public final class Scheduler {
 
     public long getNow() {
         return time.getMonotonicMillis();
+    }
+
+    /** Returns the first {@linkplain #TICK_MILLIS tick} after the present time. */
+    public long getNextTickMillis() {
+        return roundDownToTick(getNow()) + TICK_MILLIS;
+    }
+
+    public static long roundDownToTick(long timeMillis) {
+        return timeMillis - Math.floorMod(timeMillis, TICK_MILLIS);
     }
 
     public long getWallMillis() {
