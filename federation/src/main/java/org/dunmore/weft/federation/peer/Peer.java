@@ -39,6 +39,7 @@ public final class Peer {
             .thenComparingLong(Peer::getNameHash);
 
     final FairQueue.Account inboundAccount = new FairQueue.Account();
+    final FairQueue.Account gapAccount = new FairQueue.Account();
     final FairQueue.Account outboundAccount = new FairQueue.Account();
 
     final TokenBucket overheadBudget = new TokenBucket(OVERHEAD_MICROS_PER_SECOND, OVERHEAD_BURST_MICROS);
@@ -241,7 +242,7 @@ public final class Peer {
         return connection == null
                 ? path.getPeriodMillis(isShared(), Scheduler.NEVER)
                 : path.getPeriodMillis(isShared(), connection.liveness.getLastHeardMillis())
-                        + connection.getCongestionMillis();
+                        + connection.getCongestionMillis() + connection.getOverloadDelayMillis();
     }
 
     /** Like {@link #getPeriodMillis}, but by the latest TCP handshake, so it needs no connection and late responses do not extend it. */

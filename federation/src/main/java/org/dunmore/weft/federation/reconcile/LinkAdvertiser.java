@@ -224,13 +224,13 @@ final class LinkAdvertiser {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
             interval = 0;
         }
-        long dueMillis = lastAnnounceMillis + interval;
+        long dueMillis = Scheduler.roundDownToTick(lastAnnounceMillis) + interval;
         if (isLastResort()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
             dueMillis = Math.max(dueMillis, postponedUntilMillis);
         }
-        dueMillis = Scheduler.roundDownToTick(dueMillis);
+        dueMillis = Scheduler.roundUpToTick(dueMillis);
         if (now < dueMillis) {
             return dueMillis;
         }
@@ -261,7 +261,7 @@ final class LinkAdvertiser {
         // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
         boolean urgent = largeGrowth || isLazy() || lastAnnounceMillis == Scheduler.DISTANT_PAST;
         sendAnnouncement(current, largeGrowth, urgent ? 0 : Math.min(interval / 2, MAX_BATCH_DELAY_MILLIS), now);
-        return announcedAllTips ? Scheduler.NEVER : Scheduler.roundDownToTick(now + interval);
+        return announcedAllTips ? Scheduler.NEVER : Scheduler.roundDownToTick(now) + Scheduler.roundUpToTick(interval);
     }
 
     private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {

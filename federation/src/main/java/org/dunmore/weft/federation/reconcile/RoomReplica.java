@@ -403,7 +403,7 @@ public final class RoomReplica {
         if (shared.isStorageAvailable()
                 && fetcher.updateFetches(
                         currentLinks, getLastStallMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
-            nextMillis = Math.min(nextMillis, scheduler.getNextTickMillis());
+            nextMillis = Math.min(nextMillis, gapReported ? now + UpdateTimer.BUSY_INTERVAL_MILLIS : scheduler.getNextTickMillis());
         }
         for (RoomLink link : currentLinks) {
             nextMillis = Math.min(nextMillis, link.updateLink(now));

@@ -12,8 +12,11 @@ final class UpdateTimer {
     private static final long TURN_INTERVAL_MILLIS = 10_000;
     private static final long COALESCE_MILLIS = 20;
 
-    /** No link announces more often, so live events need no more updates. A later deadline is routine, and waits for a tick. */
-    private static final long ROUTINE_INTERVAL_MILLIS = LinkAdvertiser.MIN_LAZY_INTERVAL_MILLIS;
+    /** No link announces more often, so live events need no more updates. */
+    private static final long APPEND_UPDATE_INTERVAL_MILLIS = LinkAdvertiser.MIN_LAZY_INTERVAL_MILLIS;
+
+    /** The least time between two updates, as a multiple of {@link Scheduler#getOverloadMillis}. */
+    private static final int OVERLOAD_PAUSE_FACTOR = 4;
 
     final TreeSchedule treeSchedule = new TreeSchedule();
 
@@ -25,40 +28,48 @@ final class UpdateTimer {
 
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
     private long appendUpdateMillis = Scheduler.DISTANT_PAST;
+    private long lastUpdateMillis = Scheduler.DISTANT_PAST;
     private long lastTurnMillis = Scheduler.DISTANT_PAST;
 
     UpdateTimer(Scheduler scheduler, Runnable update) {
         this.scheduler = scheduler;
-        alarm = new Alarm(scheduler, update);
+        alarm = new Alarm(scheduler, () -> {
+            lastUpdateMillis = scheduler.getNow();
+            update.run();
+        });
     }
 
     void wakeNow() {
         fullUpdateMillis = 0;
         treeSchedule.recordChange(scheduler.getNow());
-        alarm.wakeNow();
+        scheduleUpdate(scheduler.getNow());
     }
 
     void wakeSoon() {
         fullUpdateMillis = 0;
         treeSchedule.recordChange(scheduler.getNow());
-        alarm.wakeAfter(COALESCE_MILLIS);
+        scheduleUpdate(scheduler.getNow() + COALESCE_MILLIS);
     }
 
     void wakeLater() {
-        alarm.wakeAt(scheduler.getNextTickMillis() + Scheduler.TICK_MILLIS);
+        scheduleUpdate(scheduler.getNextTickMillis() + Scheduler.TICK_MILLIS);
     }
 
     void wakeAfterAppend(boolean isGap) {
         lastAppendMillis = scheduler.getNow();
         if (appendUpdateMillis <= lastAppendMillis) {
-            appendUpdateMillis = Math.max(scheduler.getNextTickMillis(), appendUpdateMillis + ROUTINE_INTERVAL_MILLIS);
+            appendUpdateMillis = Math.max(scheduler.getNextTickMillis(), appendUpdateMillis + APPEND_UPDATE_INTERVAL_MILLIS);
         }
-        alarm.wakeAt(isGap ? scheduler.getNextTickMillis() : appendUpdateMillis);
+        scheduleUpdate(isGap ? scheduler.getNextTickMillis() : appendUpdateMillis);
     }
 
     void wakeAt(long timeMillis) {
-        boolean isRoutine = timeMillis - scheduler.getNow() > ROUTINE_INTERVAL_MILLIS;
-        alarm.wakeAt(isRoutine ? Scheduler.roundDownToTick(timeMillis + Scheduler.TICK_MILLIS - 1) : timeMillis);
+        scheduleUpdate(timeMillis);
+    }
+
+    private void scheduleUpdate(long timeMillis) {
+        long pauseMillis = OVERLOAD_PAUSE_FACTOR * scheduler.getOverloadMillis();
+        alarm.wakeAt(Math.max(timeMillis, Scheduler.roundDownToTick(lastUpdateMillis + pauseMillis)));
     }
 
     /** Returns true once in 10 s while the room is active, and always once it has been silent for that long. */
@@ -79,6 +90,6 @@ final class UpdateTimer {
     }
 
     void recordFullUpdate(long now) {
-        fullUpdateMillis = Math.min(treeSchedule.getDueMillis(), now + FULL_UPDATE_INTERVAL_MILLIS);
+        fullUpdateMillis = Math.min(treeSchedule.getDueMillis(), Scheduler.roundDownToTick(now) + FULL_UPDATE_INTERVAL_MILLIS);
     }
 }

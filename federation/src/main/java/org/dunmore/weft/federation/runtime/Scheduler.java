@@ -20,6 +20,9 @@ public final class Scheduler {
     /** Routine work of all rooms and peers runs at multiples of this time, so that it shares wake-ups and packets. */
     public static final long TICK_MILLIS = 250;
 
+    /** Six hops at this send interval stay below the usual time after which an announced event counts as withheld. */
+    public static final long MAX_ORDINARY_SEND_MILLIS = 100;
+
     /** A timer that runs this late shows that the process was paused or short of CPU. */
     private static final long STALL_MILLIS = 400;
 
@@ -50,6 +53,10 @@ public final class Scheduler {
     /** Returns the first {@linkplain #TICK_MILLIS tick} after the present time. */
     public long getNextTickMillis() {
         return roundDownToTick(getNow()) + TICK_MILLIS;
+    }
+
+    public static long roundUpToTick(long timeMillis) {
+        return roundDownToTick(timeMillis + TICK_MILLIS - 1);
     }
 
     public static long roundDownToTick(long timeMillis) {
@@ -106,6 +113,14 @@ public final class Scheduler {
     /** Returns the least time between two batches of live events on one connection. */
     public long getSendIntervalMillis() {
         return sendIntervalMillis;
+    }
+
+    /**
+     * Returns the part of the send interval above {@link #MAX_ORDINARY_SEND_MILLIS}. It is positive only on a machine with
+     * several busy processes for each core.
+     */
+    public long getOverloadMillis() {
+        return Math.max(0, sendIntervalMillis - MAX_ORDINARY_SEND_MILLIS);
     }
 
     public void setSendIntervalMillis(long millis) {

@@ -1,4 +1,5 @@
 package org.dunmore.weft.server.transport;
+import org.dunmore.weft.federation.runtime.Scheduler;
 
 import java.util.concurrent.TimeUnit;
 
@@ -47,8 +48,11 @@ public final class PollInterval {
     /** Above this run share, slack applies in any case, because it frees time that another process is waiting for. */
     private static final double MIN_OVERLOAD_RUN_SHARE = 0.2;
 
-    /** Six hops at this send interval stay below the time after which an announced event counts as withheld. */
-    private static final long MAX_SEND_MILLIS = 100;
+    /** The longest send interval, for each process that the loop shares its core with. */
+    private static final long SEND_MILLIS_PER_COMPETITOR = 40;
+
+    /** Stays below the time within which a peer expects an acknowledgement. */
+    private static final long MAX_SEND_MILLIS = 500;
 
     private double meanWaitShare;
     private double meanRunShare;
@@ -92,7 +96,8 @@ public final class PollInterval {
 
     /** Returns the least time between two batches of live events to one peer. */
     public long getSendIntervalMillis() {
-        return Math.min(MAX_SEND_MILLIS, slackMillis);
+        long sharedCoreMillis = (long) (SEND_MILLIS_PER_COMPETITOR * meanWaitShare / meanRunShare);
+        return Math.min(slackMillis, Math.clamp(sharedCoreMillis, Scheduler.MAX_ORDINARY_SEND_MILLIS, MAX_SEND_MILLIS));
     }
 
     /** Returns whether other processes keep the loop waiting, so that the machine has no idle core. */
