@@ -50,6 +50,9 @@ final class LinkAdvertiser {
     private final LinkState link;
     private final RoomId roomId;
     private final Peer peer;
+
+    /** One end has a longer interval. Announcements that keep crossing would never make each other unnecessary. */
+    private final long staggerMillis;
     private Set<Integer> ownPresence = Set.of();
     private Set<Integer> indirectPresence = Set.of();
     private Set<Integer> sentIndirectPresence = Set.of();
@@ -95,6 +98,7 @@ final class LinkAdvertiser {
         this.link = link;
         roomId = local.room().getId();
         peer = link.getPeer();
+        staggerMillis = local.context().getServerName().compareTo(peer.getName()) > 0 ? Scheduler.TICK_MILLIS : 0;
     }
 
     void setPresence(Set<Integer> memberHashes) {
@@ -219,7 +223,7 @@ final class LinkAdvertiser {
             return Scheduler.NEVER;
         }
         int growth = room.getLength() - linkedLength;
-        long interval = getAnnounceIntervalMillis() + getCongestionDelayMillis(current);
+        long interval = getAnnounceIntervalMillis() + getCongestionDelayMillis(current) + staggerMillis;
         if (peer.isShared() && !link.isSending() && growth >= 2 * announcedGrowth && hasLargeGrowth()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
             interval = 0;

@@ -63,6 +63,18 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    void sendIntervalGrowsWithTheProcessesOnACore() {
+        for (int index = 0; index < 40; index++) {
+            interval.recordSample(0.125, 0.875, false);
+        }
+        assertThat(interval.getSendIntervalMillis()).isBetween(279L, 280L);
+        for (int index = 0; index < 40; index++) {
+            interval.recordSample(0.01, 0.99, false);
+        }
+        assertThat(interval.getSendIntervalMillis()).isEqualTo(500);
+    }
+
+    @Test
     void loopThatWaitsForACoreButKeepsUpHasNoSlack() {
         for (int index = 0; index < 40; index++) {
             interval.recordSample(0.15, 0.5, false);
