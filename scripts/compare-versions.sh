@@ -3,6 +3,7 @@
 # run. A timeout or a violation is a result: the exit code is 1 only if the runner wrote no report. Needs root and jq.
 #   RUN_COUNT              the runs of each version (default: 3)
 #   PERF_STEP              the index of a step, not the last, whose cost to all servers perf counts
+#   CONFINE_STEP           the index of another step, from which all servers share the cores CONFINE_CORES, such as 0,1
 #   BYPASS_LINKS_IN_SETUP  if not empty, the links apply only after set-up, for a version whose joins time out over them
 set -euo pipefail
 scenario_file=${1-}
@@ -36,6 +37,10 @@ follow_progress() {
         [[ -z ${BYPASS_LINKS_IN_SETUP-} ]] || ip -netns "$namespace" rule add preference 0 lookup local
         ;;
       *'] set-up took '*) [[ -z ${BYPASS_LINKS_IN_SETUP-} ]] || ip -netns "$namespace" rule delete preference 0 ;;
+      *"] step ${CONFINE_STEP--1}: "*)
+        jq '.servers[].pid | values' "$cluster_directory/cluster.json" |
+          xargs -n 1 taskset --all-tasks --pid --cpu-list "${CONFINE_CORES:?}" >/dev/null
+        ;;
       *"] step $perf_step: "*)
         perf stat -x, -o "$counts_file" -e task-clock,context-switches,raw_syscalls:sys_enter \
           -p "$(jq --raw-output '[.servers[].pid | values] | join(",")' "$cluster_directory/cluster.json")" &
