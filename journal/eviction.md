@@ -41,5 +41,5 @@ Of 2,100 random runs with `--evictions`, two still fail, and neither is diagnose
 - `HolderCounter.countHolders` was blamed for a server that evicted nothing, and replaced by a direct question to three members. The test's servers only had no addresses. The direct question stayed, because it does not flood the room.
 - The list of callers that can meet a stub missed `DirectSenders`. Two of 800 random runs with `--evictions` found it.
 - "Another member holds the event" was taken as a second copy, but that member may hold only a stub. With two members as each other's archive, one wiped disk lost 1,280 messages.
-- A restore over intact data shares `LogSalvage` with the rebuild, which treats stubs as destroyed and drops their keys. Without a reachable member, a user then read 0 of 2,410 messages. This is open.
+- A restore over intact data shares `LogSalvage` with the rebuild, which treated stubs as destroyed and dropped their keys. Without a reachable member, a user then read 0 of 2,410 messages. A salvaged event now carries its chunk's key and offset, and `SalvagePass` fetches it: 2,400 of 2,400 messages 5 s after a rebuild without a member. Importing stubs as stubs would save the space, but needs an import that cannot verify IDs, and was not tried.
 - A stub's summary first lacked `org.dunmore.weft.keeps_unread`. Any new property that a background index reads must be added to it.

@@ -52,6 +52,11 @@ public final class EvictedHistory {
         this.caches = caches;
     }
 
+    /** Throws {@link EvictedContentException} while the log lacks events that a replaced store had evicted. */
+    public void requireCompleteLog() {
+        caches.fetchedChunks().requireNoPendingImport(room);
+    }
+
     /** Returns a position from which on no row is a stub. */
     public int findEndPosition() {
         ChunkReference last = store.findLast(

@@ -2,8 +2,12 @@ package org.dunmore.weft.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ public final class FetchedChunks {
                     .sum());
     private Fetcher fetcher = _ -> new CompletableFuture<>();
 
+    private ArchiveReader archiveReader = _ -> CompletableFuture.completedFuture(Optional.empty());
+    private final Map<RoomId, CompletableFuture<Boolean>> pendingImports = new HashMap<>();
+
     // Consecutive reads mostly hit one chunk.
     private @Nullable HistoryChunk lastChunk;
     private int lastRoomNumber;
@@ -30,6 +37,40 @@ public final class FetchedChunks {
     public interface Fetcher {
         /** Returns {@link EvictedContentException#getFetch}. It must not write, and must complete in a later task. */
         CompletableFuture<Boolean> fetchChunk(ChunkReference reference);
+    }
+
+    /** Obtains chunks that no room of this store references, and bypasses the cache. */
+    @FunctionalInterface
+    public interface ArchiveReader {
+        /**
+         * Completes with the chunk, whose positions start at 0. It has no entries if every archive has lost it, and is absent
+         * if an archive that may hold it is unreachable.
+         */
+        CompletableFuture<Optional<HistoryChunk>> readChunk(byte[] chunkKey);
+    }
+
+    public ArchiveReader getArchiveReader() {
+        return archiveReader;
+    }
+
+    public void setArchiveReader(ArchiveReader value) {
+        archiveReader = value;
+    }
+
+    /** Records whether salvaged events of the room still await an archive, and resumes or fails the waiting reads. */
+    public void setImportPending(RoomId roomId, boolean isPending) {
+        CompletableFuture<Boolean> previous =
+                isPending ? pendingImports.put(roomId, new CompletableFuture<>()) : pendingImports.remove(roomId);
+        if (previous != null) {
+            previous.complete(!isPending);
+        }
+    }
+
+    void requireNoPendingImport(Room room) {
+        CompletableFuture<Boolean> pendingImport = pendingImports.get(room.getId());
+        if (pendingImport != null) {
+            throw new EvictedContentException(room.getNumber(), room.getLength(), pendingImport);
+        }
     }
 
     public void setFetcher(Fetcher value) {

@@ -233,14 +233,16 @@ public final class LogSalvage implements RowContext {
     }
 
     private @Nullable SalvagedEvent readEvent(StoredEvent row, RoomId roomId) {
-        EventBody body = readBody(row);
+        ChunkReference chunk =
+                row.isEvicted() ? ChunkReference.findReference(store, roomNumber, row.getPosition()) : null;
+        EventBody body = chunk != null ? readLocalBody(row) : readBody(row);
         if (body == null) {
             return null;
         }
         EventId replacedId = recordState(row, body);
         int keyIndex = senderIndex;
         EventId[] citedIds = getCitedIds(row);
-        boolean isVerifiable = !Arrays.asList(citedIds).contains(EventId.ZERO) && !hasSubstituteRoomId;
+        boolean isVerifiable = chunk == null && !Arrays.asList(citedIds).contains(EventId.ZERO) && !hasSubstituteRoomId;
         Event event = isVerifiable ? findMatchingEvent(row, roomId, citedIds, body) : null;
         boolean lacksSender = keyIndex >= 0 && body.sender().isEmpty();
         if (event == null && (!isVerifiable || lacksSender)) {
@@ -266,14 +268,25 @@ public final class LogSalvage implements RowContext {
         }
         ServerCertificate knownOrigin = originsByIndex.get(row.getOriginIndex());
         byte[] certificate = row.getSequence() == 1 && knownOrigin != null ? knownOrigin.encoded() : new byte[0];
-        return new SalvagedEvent(event, row.getSignature(), certificate, replacedId, row.isAccepted());
+        return new SalvagedEvent(
+                event,
+                chunk == null ? row.getSignature() : null,
+                certificate,
+                replacedId,
+                row.isAccepted(),
+                chunk == null ? null : new SalvagedEvent.Stub(chunk.key(), row.getPosition() - chunk.startPosition()));
     }
 
-    /** Returns null if the text is missing. */
+    /** Returns null if the text is missing or evicted. */
     private @Nullable EventBody readBody(StoredEvent row) {
+        return row.isEvicted() ? null : readLocalBody(row);
+    }
+
+    /** Returns {@link StoredEvent#getLocalBody}, or null if the text is missing. */
+    private @Nullable EventBody readLocalBody(StoredEvent row) {
         senderIndex = -1;
         try {
-            return row.isEvicted() ? null : row.getBody();
+            return row.getLocalBody();
         } catch (NullPointerException | IndexOutOfBoundsException | MalformedDataException _) {
             return null;
         }

@@ -22,9 +22,21 @@ import org.jspecify.annotations.Nullable;
  * @param certificate that of the origin if the event starts its chain, and otherwise empty
  * @param replacedId the latest earlier event of that log with the same type and state key, or {@link EventId#ZERO}
  * @param isAccepted the event's verdict in that log
+ * @param stub null unless an archive holds the content and the signature, so that {@code event} does not match its ID
  */
 public record SalvagedEvent(
-        Event event, byte @Nullable [] signature, byte[] certificate, EventId replacedId, boolean isAccepted) {
+        Event event,
+        byte @Nullable [] signature,
+        byte[] certificate,
+        EventId replacedId,
+        boolean isAccepted,
+        @Nullable Stub stub) {
+    private static final int ACCEPTED_FLAG = 1;
+    private static final int STUB_FLAG = 2;
+
+    /** Locates an entry of a {@link HistoryChunk}. {@code offset} is relative to the chunk's first event. */
+    public record Stub(byte[] chunkKey, int offset) {}
+
     public static SalvagedEvent read(ByteReader in) {
         Event event = new Event(
                 EventId.read(in),
@@ -42,12 +54,16 @@ public record SalvagedEvent(
                         in.readBytes(in.readVarint()),
                         in.readBoolean() ? Erasure.read(in) : null));
         byte[] signature = in.readBytes(in.readVarint());
+        byte[] certificate = in.readBytes(in.readVarint());
+        EventId replacedId = EventId.read(in);
+        int flags = in.readByte();
         return new SalvagedEvent(
                 event,
                 signature.length == 0 ? null : signature,
-                in.readBytes(in.readVarint()),
-                EventId.read(in),
-                in.readBoolean());
+                certificate,
+                replacedId,
+                (flags & ACCEPTED_FLAG) != 0,
+                (flags & STUB_FLAG) != 0 ? new Stub(in.readBytes(Sha256.BYTES), in.readVarint()) : null);
     }
 
     /** Returns whether the fields of {@code event} hash to the ID that it states. */
@@ -69,7 +85,29 @@ public record SalvagedEvent(
     }
 
     public SalvagedEvent replaceEvent(Event replacement) {
-        return new SalvagedEvent(replacement, signature, certificate, replacedId, isAccepted);
+        return new SalvagedEvent(replacement, signature, certificate, replacedId, isAccepted, stub);
+    }
+
+    /** Returns this event with the content and the signature of {@code entry}. An erased event stays erased. */
+    public SalvagedEvent resolveStub(HistoryChunk.Entry entry) {
+        EventBody body = new EventBody(event.body().sender(), event.body().type(), null, entry.content());
+        Erasure erasure = event.body().erasure();
+        return new SalvagedEvent(
+                new Event(
+                        event.id(),
+                        event.format(),
+                        event.roomReference(),
+                        event.origin(),
+                        event.sequence(),
+                        event.previous(),
+                        event.parents(),
+                        event.timestamp(),
+                        erasure == null ? body : body.eraseContent(erasure.proof())),
+                entry.signature().length == 0 ? null : entry.signature(),
+                certificate,
+                replacedId,
+                isAccepted,
+                null);
     }
 
     public void write(ByteWriter out) {
@@ -85,6 +123,9 @@ public record SalvagedEvent(
         Optional.ofNullable(body.erasure()).ifPresent(erasure -> erasure.write(out));
         out.writeSizedBytes(signature == null ? new byte[0] : signature).writeSizedBytes(certificate);
         replacedId.write(out);
-        out.writeBoolean(isAccepted);
+        out.writeByte((isAccepted ? ACCEPTED_FLAG : 0) | (stub != null ? STUB_FLAG : 0));
+        if (stub != null) {
+            out.writeBytes(stub.chunkKey).writeVarint(stub.offset);
+        }
     }
 }

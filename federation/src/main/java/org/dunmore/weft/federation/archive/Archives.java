@@ -1,10 +1,16 @@
 package org.dunmore.weft.federation.archive;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
+import org.dunmore.weft.core.graph.ChunkReference;
+import org.dunmore.weft.core.graph.HistoryChunk;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.peer.Connection;
@@ -47,6 +53,38 @@ public final class Archives {
         context.rooms()
                 .getFetchedChunks()
                 .setFetcher(new ChunkFetcher(context, peers, archives, this::getChannel, auditor, pollRequester));
+        if (!archives.isEmpty()) {
+            context.rooms().getFetchedChunks().setArchiveReader(this::readChunk);
+        }
+    }
+
+    private CompletableFuture<Optional<HistoryChunk>> readChunk(byte[] chunkKey) {
+        return askNextArchive(
+                new ChunkReference(0, 0, 0, chunkKey),
+                archives.stream()
+                        .sorted(Comparator.comparingLong(ArchiveChannel::getFailureMillis))
+                        .toList()
+                        .iterator(),
+                true);
+    }
+
+    /** {@code isMissing} is whether each archive before {@code remaining} has answered that it lacks the chunk. */
+    private static CompletableFuture<Optional<HistoryChunk>> askNextArchive(
+            ChunkReference reference, Iterator<ArchiveChannel> remaining, boolean isMissing) {
+        if (!remaining.hasNext()) {
+            return CompletableFuture.completedFuture(
+                    isMissing ? Optional.of(new HistoryChunk(new TreeMap<>())) : Optional.empty());
+        }
+        ArchiveChannel archive = remaining.next();
+        return archive.fetchChunk(reference, false).thenCompose(result -> {
+            if (result.outcome() == ArchiveMessage.Outcome.OK) {
+                return CompletableFuture.completedFuture(
+                        Optional.ofNullable(HistoryChunk.openChunk(reference, result.payload())));
+            }
+            archive.recordFailure();
+            return askNextArchive(
+                    reference, remaining, isMissing && result.outcome() == ArchiveMessage.Outcome.MISSING);
+        });
     }
 
     /** Sets the callback for the start position of each segment that is about to be evicted. */

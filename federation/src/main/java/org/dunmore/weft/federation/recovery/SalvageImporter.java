@@ -5,8 +5,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.PendingRestrictions;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Returns the {@link SalvagedEvents} to their rooms. Those behind a gap wait until a member has filled it, and are
- * {@linkplain EventReissuer sent again} if every member has been compared in vain.
+ * {@linkplain EventReissuer sent again} if every member has been compared in vain. An evicted event is
+ * fetched from an archive, and is no gap until every archive has lost it.
  */
 public final class SalvageImporter {
     private static final int SLICES_PER_TASK = 4;
@@ -29,6 +32,9 @@ public final class SalvageImporter {
 
     private static final long MAX_PAUSE_MILLIS = 10_000;
 
+    /** Each holds the evicted contents of one pack in the heap. */
+    private static final int MAX_RUNNING_PASSES = 4;
+
     /** The copies of the rooms that have no other server. */
     public interface Archive {
         Collection<String> listReplicaNames();
@@ -36,6 +42,9 @@ public final class SalvageImporter {
         /** Returns whether the replicas that have answered have nothing more to return. */
         boolean hasReturnedRooms();
     }
+
+    /** A pass that began at {@code startMillis} and {@code roomLength}. */
+    private record RunningPass(SalvagePass pass, int roomLength, long startMillis) {}
 
     /** The last pass of a room, which began at {@code roomLength}. */
     private record Progress(SalvagePass pass, int roomLength, long nextPassMillis) {}
@@ -49,9 +58,9 @@ public final class SalvageImporter {
     private final Alarm alarm;
     private final SequencedSet<RoomId> unvisitedRoomIds;
     private final Map<RoomId, Progress> waitingRooms = new LinkedHashMap<>();
-    private @Nullable SalvagePass currentPass;
-    private int passRoomLength;
-    private long passStartMillis;
+
+    /** A further pass starts only while all of these wait for an archive. */
+    private final Map<RoomId, RunningPass> runningPasses = new LinkedHashMap<>();
 
     private SalvageImporter(
             NodeContext context,
@@ -103,14 +112,20 @@ public final class SalvageImporter {
 
     private void runSlices() {
         for (int count = 0; count < SLICES_PER_TASK && storageAvailable.getAsBoolean(); count++) {
-            SalvagePass pass = currentPass != null ? currentPass : startPass();
-            if (pass == null) {
+            RunningPass running = runningPasses.values().stream()
+                    .filter(candidate -> !candidate.pass.stubs.isFetching())
+                    .findFirst()
+                    .orElse(null);
+            if (running == null && runningPasses.size() < MAX_RUNNING_PASSES) {
+                running = startPass();
+            }
+            if (running == null) {
                 break;
             }
-            currentPass = pass;
+            runningPasses.put(running.pass.roomId, running);
             alarm.wakeAfter(1);
-            if (!pass.runSlice()) {
-                finishPass(pass);
+            if (!running.pass.runSlice()) {
+                finishPass(running);
             }
         }
         if (!unvisitedRoomIds.isEmpty() || !waitingRooms.isEmpty()) {
@@ -118,13 +133,20 @@ public final class SalvageImporter {
         }
     }
 
-    private @Nullable SalvagePass startPass() {
+    private @Nullable RunningPass startPass() {
         if (!unvisitedRoomIds.isEmpty()) {
             return createPass(unvisitedRoomIds.getFirst(), null);
         }
         for (Progress progress : waitingRooms.values()) {
             Room room = context.rooms().findRoom(progress.pass.roomId);
-            if (room == null || context.scheduler().getNow() < progress.nextPassMillis) {
+            if (runningPasses.containsKey(progress.pass.roomId)
+                    || context.scheduler().getNow() < progress.nextPassMillis) {
+                continue;
+            }
+            if (progress.pass.awaitsArchive) {
+                return createPass(progress.pass.roomId, null);
+            }
+            if (room == null) {
                 continue;
             }
             if (room.getLength() > progress.roomLength) {
@@ -145,15 +167,23 @@ public final class SalvageImporter {
         return archive.hasReturnedRooms() && recovery.hasComparedHolders(room, holderNames);
     }
 
-    private SalvagePass createPass(RoomId roomId, @Nullable EventReissuer reissuer) {
-        passRoomLength = getRoomLength(roomId);
-        passStartMillis = context.scheduler().getNow();
-        return new SalvagePass(context, replicator, roomId, reissuer);
+    private RunningPass createPass(RoomId roomId, @Nullable EventReissuer reissuer) {
+        // The first pass of a room blocks answers, so it must not wait for an archive.
+        StubResolver stubs = new StubResolver(
+                unvisitedRoomIds.contains(roomId)
+                        ? _ -> CompletableFuture.completedFuture(Optional.empty())
+                        : context.rooms().getFetchedChunks().getArchiveReader(),
+                alarm::wakeNow);
+        return new RunningPass(
+                new SalvagePass(context, replicator, roomId, reissuer, stubs),
+                getRoomLength(roomId),
+                context.scheduler().getNow());
     }
 
-    private void finishPass(SalvagePass pass) {
-        currentPass = null;
-        unvisitedRoomIds.remove(pass.roomId);
+    private void finishPass(RunningPass running) {
+        SalvagePass pass = running.pass;
+        runningPasses.remove(pass.roomId);
+        boolean isFirstPass = unvisitedRoomIds.remove(pass.roomId);
         waitingRooms.remove(pass.roomId);
         applyRestrictions(pass);
         if (pass.remainingCount > 0) {
@@ -162,9 +192,14 @@ public final class SalvageImporter {
                     pass.roomId,
                     new Progress(
                             pass,
-                            passRoomLength,
-                            now + Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * (now - passStartMillis))));
+                            running.roomLength,
+                            now
+                                    + Math.clamp(
+                                            PAUSE_FACTOR * (now - running.startMillis),
+                                            pass.awaitsArchive && !isFirstPass ? POLL_MILLIS : 0,
+                                            MAX_PAUSE_MILLIS)));
         }
+        context.rooms().getFetchedChunks().setImportPending(pass.roomId, pass.awaitsArchive);
     }
 
     private void applyRestrictions(SalvagePass pass) {

@@ -40,6 +40,11 @@ final class SalvagePass {
     /** Whether an event remained while the room lacked its create event, so that {@link #restrictions} is incomplete. */
     boolean lackedRoom;
 
+    /** Whether a stub remains whose content an archive may still return. */
+    boolean awaitsArchive;
+
+    final StubResolver stubs;
+
     private final NodeContext context;
     private final Replicator replicator;
     private final @Nullable EventReissuer reissuer;
@@ -47,8 +52,17 @@ final class SalvagePass {
     private @Nullable OfflinePackImport runningImport;
     private boolean hasReissued;
 
+    /** Whether the row at {@link #key} is processed again once {@link #stubs} has fetched its contents. */
+    private boolean isSuspended;
+
     /** With a {@code reissuer}, no event remains. */
-    SalvagePass(NodeContext context, Replicator replicator, RoomId roomId, @Nullable EventReissuer reissuer) {
+    SalvagePass(
+            NodeContext context,
+            Replicator replicator,
+            RoomId roomId,
+            @Nullable EventReissuer reissuer,
+            StubResolver stubs) {
+        this.stubs = stubs;
         this.context = context;
         this.replicator = replicator;
         this.roomId = roomId;
@@ -68,7 +82,9 @@ final class SalvagePass {
             }
             return true;
         }
-        key = SalvagedEvents.findNextKey(context.store(), roomId, key);
+        if (!isSuspended) {
+            key = SalvagedEvents.findNextKey(context.store(), roomId, key);
+        }
         if (key != null) {
             processChunk(key, true);
         } else if (reissuer != null && hasReissued) {
@@ -88,12 +104,22 @@ final class SalvagePass {
                         .distinct()
                         .toList();
         List<SalvagedEvent> events = storedEvents.stream()
+                .map(stubs::resolveStub)
                 .map(event -> room != null && event.lacksSender()
                         ? UnknownParents.resolveSender(event, room, userIds)
                         : UnknownParents.resolveParents(event, room))
                 .toList();
         SalvagedChunk chunk = SalvagedChunk.compareWithRoom(
                 events, room, context.identity().certificate().key());
+        if (mayImport
+                && !isSuspended
+                && reissuer == null
+                && chunk.absentEvents().stream().anyMatch(stubs::awaitsArchive)) {
+            stubs.startFetches(storedEvents);
+            isSuspended = true;
+            return;
+        }
+        isSuspended = false;
         if (mayImport && !chunk.readyEvents().isEmpty()) {
             runningImport = new OfflinePackImport(
                     replicator.openReplica(roomId),
@@ -101,8 +127,12 @@ final class SalvagePass {
                     PackCodec.encode(chunk.createPack(context.identity())));
         } else if (reissuer != null) {
             hasReissued |= !chunk.absentEvents().isEmpty();
-            chunk.absentEvents().forEach(reissuer::reissueEvent);
-            keepEventsWithoutSender(chunk.absentEvents());
+            // Every archive has lost the content of a stub that remains here.
+            List<SalvagedEvent> readableEvents = chunk.absentEvents().stream()
+                    .filter(event -> event.stub() == null)
+                    .toList();
+            readableEvents.forEach(reissuer::reissueEvent);
+            keepEventsWithoutSender(readableEvents);
             context.store().delete(chunkKey);
         } else {
             chunk.absentEvents().forEach(salvaged -> recordRemaining(salvaged, room));
@@ -137,6 +167,7 @@ final class SalvagePass {
     private void recordRemaining(SalvagedEvent salvaged, @Nullable Room room) {
         EventBody body = salvaged.event().body();
         remainingCount++;
+        awaitsArchive |= stubs.awaitsArchive(salvaged);
         lackedRoom |= room == null;
         if (salvaged.isAccepted()) {
             restrictions.addEvent(body, room);

@@ -38,6 +38,7 @@ record SalvagedChunk(List<SalvagedEvent> absentEvents, List<SalvagedEvent> ready
                 absentEvents.add(salvaged);
                 absentIds.add(event.id());
                 if (salvaged.lacksSender()
+                        || salvaged.stub() != null
                         || !citedIds.stream().allMatch(id -> absentIds.contains(id) || isHeld.test(id))) {
                     blockedIds.add(event.id());
                 }

@@ -60,6 +60,9 @@ final class SalvageExport implements Response.ChunkSource {
                 .put("state_key", body.stateKey())
                 .put("erased", body.erasure() != null)
                 .put("verdict", salvaged.isAccepted() ? "accepted" : "rejected");
+        if (salvaged.stub() != null) {
+            line.put("evicted", true);
+        }
         return Json.MAPPER.writeValueAsBytes(line.set("content", Contents.parseContent(body)));
     }
 }

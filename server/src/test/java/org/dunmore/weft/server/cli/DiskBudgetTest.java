@@ -34,6 +34,7 @@ class DiskBudgetTest extends FederationFixture {
         configureStorage("south", "");
         federation.addServer("hq");
         configureStorage("hq", "archive_clients = [\"north\"]");
+        runOn("north", "backup", directory.resolve("early-backup"));
         earlyToken = alice.get("/sync").path("next_batch").asString();
         firstId = sendText("first-secret-text");
         Random random = new Random(1);
@@ -93,6 +94,20 @@ class DiskBudgetTest extends FederationFixture {
         assertThat(getStorageStatus().path("evicted_events").asInt()).isEqualTo(512);
         awaitEqualRooms();
         federation.stopServer("south");
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
+    }
+
+    @Test
+    void restoreOfAnEarlierBackupKeepsEvictedHistory() throws Exception {
+        federation.stopServer("south");
+        federation.stopServer("hq");
+        federation.stopServer("north");
+        runOn("north", "restore", directory.resolve("early-backup"));
+        federation.startServer("north");
+        assertThatThrownBy(() -> readAllTexts(alice)).hasMessageContaining("archive server");
+
+        federation.startServer("hq");
+        restartNorth();
         assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
     }
 

@@ -99,6 +99,7 @@ public final class HistoryScan {
 
     /** Reads for a few milliseconds, and returns whether the page is complete. */
     public boolean readSlice(RoomReader reader) {
+        reader.view().getRoom().getEvictedHistory().requireCompleteLog();
         HistoryOrder order = reader.view().getOrder();
         if (scannedCount == 0 && !order.indexSlice()) {
             return false;

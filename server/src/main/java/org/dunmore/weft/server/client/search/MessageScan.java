@@ -60,6 +60,7 @@ public final class MessageScan {
     /** Reads the current room until {@code deadlineNanos}. {@code visibility} tests the position of each match. */
     public void scanSlice(IntPredicate visibility, long deadlineNanos) {
         Room room = rooms.element();
+        room.getEvictedHistory().requireCompleteLog();
         endPosition = Math.min(endPosition, room.getLength());
         while (endPosition > 0) {
             if (endPosition % BlockFilters.BLOCK_EVENT_COUNT == 0
