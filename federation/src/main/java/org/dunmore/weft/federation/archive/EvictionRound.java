@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.archive;
 
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -89,7 +90,7 @@ final class EvictionRound {
                     undeliveredRoomCount == 0
                             ? "no further history can be evicted"
                             : "no other member has confirmed this server's events in " + undeliveredRoomCount
-                                    + " of the rooms with old history");
+                                    + " of the rooms with old history (a sole archive does not count)");
         } else if (candidate.room.isDeleted()) {
             scheduleStep(this::selectRoom);
         } else if (candidate.hasDeliveredOwnEvents) {
@@ -110,6 +111,8 @@ final class EvictionRound {
     /** Completes with whether another member holds each own event below {@code endPosition}. A lost disk takes the chunks' keys along. */
     private CompletableFuture<Boolean> confirmOwnEvents(Room room, int endPosition) {
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
+        // A sole archive that is a member keeps the chunks and its copy of the room on the same disk.
+        Set<String> excludedNames = archives.size() == 1 ? Set.of(archives.getFirst().getServerName()) : Set.of();
         for (int index = 0; index < room.getChains().getBranchCount(); index++) {
             Branch branch = room.getChains().getBranch(index);
             if (branch.getOrigin().getCertificate().name().equals(context.getServerName())) {
@@ -119,7 +122,7 @@ final class EvictionRound {
                 }
                 EventId eventId = event.getId();
                 result = result.thenCompose(isDelivered -> isDelivered
-                        ? holders.findOtherHolder(room.getId(), eventId)
+                        ? holders.findOtherHolder(room.getId(), eventId, excludedNames)
                         : CompletableFuture.completedFuture(false));
             }
         }

@@ -112,6 +112,23 @@ class DiskBudgetTest extends FederationFixture {
     }
 
     @Test
+    void soleArchiveDoesNotCountAsTheOtherMember() throws Exception {
+        configureStorage("south", "archive_clients = [\"north\"]");
+        Path file = federation.getConfigFile("north");
+        Files.writeString(file, Files.readString(file).replace(NORTH_SETTINGS, ""));
+        restartNorth();
+        while (texts.size() < MESSAGE_COUNT + 256) {
+            sendText("later text");
+        }
+        awaitEqualRooms();
+
+        configureStorage("north", "budget_mib = 1\narchives = [\"south\"]");
+
+        waitUntil(() -> getStorageStatus().path("problems").toString().contains("a sole archive does not count"));
+        assertThat(getStorageStatus().path("evicted_events").asInt()).isEqualTo(512);
+    }
+
+    @Test
     void withoutAHolderOnlyOldHistoryFailsAndAnErasureFinishesLater() throws Exception {
         federation.stopServer("hq");
         federation.stopServer("south");
