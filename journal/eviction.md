@@ -32,7 +32,7 @@ No send was refused, and a user paged back to every message in both. **The budge
 
 An independent run with English words and 32 MiB refused none of 353,824 sends, but passed its budget at three times, and ended at 56 MiB against 164.
 
-Of 2,100 random runs with `--evictions`, two still fail, and neither is diagnosed. In seed 985, in which nothing was evicted, a local invite is not listed after full disks. In seed 1911, with over 50 servers, a join gets no response.
+Of 2,100 random runs with `--evictions`, two failed, and neither had evicted anything. In seed 985 a user invites another of the same server and leaves. `InviteRule` looked only at the invites that other servers report, whereas a sync takes this one from the room's state. Seed 1911 still fails: over 50 servers share a link of 256 kbit/s, and a join has no response after 92 s. That matches [joins on a congested link](bug-joins-wait-on-congested-link.md); the link's queue was not measured.
 
 ## Wrong guesses
 
@@ -40,6 +40,6 @@ Of 2,100 random runs with `--evictions`, two still fail, and neither is diagnose
 - The search indexer caught the miss on an evicted block and went on, but each miss had started a fetch, after every start.
 - `HolderCounter.countHolders` was blamed for a server that evicted nothing, and replaced by a direct question to three members. The test's servers only had no addresses. The direct question stayed, because it does not flood the room.
 - The list of callers that can meet a stub missed `DirectSenders`. Two of 800 random runs with `--evictions` found it.
-- "Another member holds the event" was taken as a second copy, but that member may hold only a stub. With two members as each other's archive, one wiped disk lost 1,280 messages.
+- "Another member holds the event" was taken as a second copy, but that member may hold only a stub. With two members as each other's archive, one wiped disk lost 1,280 messages. A sole archive that is the only other member also held every copy, and no longer counts. Members that all evict to one archive still depend on its disk.
 - A restore over intact data shares `LogSalvage` with the rebuild, which treated stubs as destroyed and dropped their keys. Without a reachable member, a user then read 0 of 2,410 messages. A salvaged event now carries its chunk's key and offset, and `SalvagePass` fetches it: 2,400 of 2,400 messages 5 s after a rebuild without a member. Importing stubs as stubs would save the space, but needs an import that cannot verify IDs, and was not tried.
 - A stub's summary first lacked `org.dunmore.weft.keeps_unread`. Any new property that a background index reads must be added to it.

@@ -1,5 +1,6 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.event.Identifiers;
 import java.util.List;
 import java.util.Optional;
 import org.dunmore.weft.core.auth.Membership;
@@ -33,6 +34,14 @@ record InviteRule(Simulation simulation, ConvergenceRule convergenceRule) {
                 .findFirst();
     }
 
+    /** No server reports an invite between two users of one server. A sync reads it from that server's copy of the room. */
+    private static boolean hasLocalInvite(SimulatedUser user, RoomId roomId, StateEvent invite) {
+        Room room = user.server().getNode().getRooms().findRoom(roomId);
+        StateEvent localMember = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, user.id());
+        return Identifiers.isUserOfServer(invite.getSender(), user.server().getName())
+                && localMember != null && localMember.getId().equals(invite.getId());
+    }
+
     private boolean isViolated(SimulatedUser user, RoomId roomId) {
         List<SimulatedServer> members = simulation.getServers().stream()
                 .filter(server -> server.isJoined(roomId))
@@ -44,7 +53,7 @@ record InviteRule(Simulation simulation, ConvergenceRule convergenceRule) {
         boolean isInvited = member != null
                 && member.getMembership() == Membership.INVITE
                 && !Declines.isDeclined(members.getFirst().getProcess().disk, member);
-        return isInvited != user.hasRemoteInvite(roomId)
+        return isInvited != (user.hasRemoteInvite(roomId) || (member != null && isInvited && hasLocalInvite(user, roomId, member)))
                 && simulation.hasConverged(roomId, members)
                 && simulation.getServers().stream()
                         .allMatch(server ->

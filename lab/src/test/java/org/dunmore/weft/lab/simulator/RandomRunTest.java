@@ -26,6 +26,11 @@ class RandomRunTest {
                 .isZero();
     }
 
+    @Test
+    void inviteBetweenLocalUsersOutlastsTheLastLocalMember() {
+        assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "985-985", "--evictions")).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {457, 695})
     void directSenderLeavesAnEvictedBacklogToAStream(long seed) {
