@@ -206,6 +206,11 @@ public final class LogSalvage implements RowContext {
         }
     }
 
+    /** Writes the room's {@link SalvagedExpiry} to {@code target}, if any event has expired. */
+    public void salvageExpiry(RoomId roomId, KeyValueStore target) {
+        SalvagedExpiry.salvageExpiry(store, roomNumber, this::getId, target, roomId);
+    }
+
     @Override
     public TextStore getTexts() {
         return texts;

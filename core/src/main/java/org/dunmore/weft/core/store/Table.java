@@ -195,6 +195,7 @@ public enum Table {
     HOSTED_CHUNK_TOTALS(0x8C, Kind.PRIMARY),
     ARRIVAL_TIMES(0x8D),
     RETENTION(0x8E),
+    SALVAGED_EXPIRIES(0x8F),
 
     // Encryption keys and to-device messages: 0xE0-0xF3
     DEVICE_KEYS(0xE0, Kind.REPLICATED),

@@ -1,11 +1,11 @@
 package org.dunmore.weft.federation.archive;
 
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -112,7 +112,8 @@ final class EvictionRound {
     private CompletableFuture<Boolean> confirmOwnEvents(Room room, int endPosition) {
         CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
         // A sole archive that is a member keeps the chunks and its copy of the room on the same disk.
-        Set<String> excludedNames = archives.size() == 1 ? Set.of(archives.getFirst().getServerName()) : Set.of();
+        Set<String> excludedNames =
+                archives.size() == 1 ? Set.of(archives.getFirst().getServerName()) : Set.of();
         for (int index = 0; index < room.getChains().getBranchCount(); index++) {
             Branch branch = room.getChains().getBranch(index);
             if (branch.getOrigin().getCertificate().name().equals(context.getServerName())) {

@@ -7,11 +7,11 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Function;
-import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.ErasureEvents;
 import org.dunmore.weft.core.graph.Branch;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
@@ -20,6 +20,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -51,8 +52,8 @@ final class RetentionEnforcer {
     private static final int MAX_ROWS_PER_SLICE = 2048;
 
     // The rows of Table.RETENTION for one room.
-    private static final int POLICY_POSITION_ROW = 0;
-    private static final int EXPIRED_END_ROW = 1;
+    private static final int POLICY_POSITION_ROW = SalvagedExpiry.POLICY_POSITION_ROW;
+    private static final int EXPIRED_END_ROW = SalvagedExpiry.EXPIRED_END_ROW;
     private static final int ERASED_END_ROW = 2;
     private static final int POLICY_TIMER_ROW = 3;
     private static final int CONTACT_TIMER_ROW = 4;
@@ -96,7 +97,9 @@ final class RetentionEnforcer {
         });
         context.rooms().addAppendListener(room -> {
             LimitedRoom limited = limitedRooms.get(room);
-            if (limited != null && limited.frontier != room.getCurrentFrontier()) {
+            if (limited != null && limited.salvagedExpiry != null) {
+                limited.alarm.wakeNow();
+            } else if (limited != null && limited.frontier != room.getCurrentFrontier()) {
                 limited.alarm.wakeAfter(MIN_INTERVAL_MILLIS);
             }
         });
@@ -144,6 +147,7 @@ final class RetentionEnforcer {
         int frontier;
 
         private final Room room;
+        private @Nullable SalvagedExpiry salvagedExpiry;
         private long lifetimeMillis;
         private int erasableEndPosition;
 
@@ -155,6 +159,7 @@ final class RetentionEnforcer {
 
         LimitedRoom(Room room) {
             this.room = room;
+            salvagedExpiry = SalvagedExpiry.findExpiry(context.store(), room.getId());
         }
 
         void hideExpiredMessages() {
@@ -167,6 +172,7 @@ final class RetentionEnforcer {
                 timers.stopTimer(createKey(POLICY_TIMER_ROW));
                 updateRow(EXPIRED_END_ROW, 0);
             }
+            applySalvagedExpiry();
             if (lifetimeMillis > 0) {
                 long markIntervalMillis = lifetimeMillis / MARKS_PER_LIFETIME;
                 arrivals.markLength(room, markIntervalMillis);
@@ -177,6 +183,22 @@ final class RetentionEnforcer {
                 alarm.wakeAfter(Math.clamp(markIntervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
             }
             views.apply(room).setExpiredEndPosition(readRow(EXPIRED_END_ROW));
+        }
+
+        /** Waits until the room holds both events of {@link #salvagedExpiry}. Another policy cancels it. */
+        private void applySalvagedExpiry() {
+            if (salvagedExpiry == null) {
+                return;
+            }
+            int policyPosition = room.findPosition(salvagedExpiry.policyId());
+            int endPosition = room.findPosition(salvagedExpiry.lastExpiredId()) + 1;
+            if (policyPosition > 0 && endPosition > 0) {
+                if (policyPosition == readRow(POLICY_POSITION_ROW)) {
+                    updateRow(EXPIRED_END_ROW, Math.max(readRow(EXPIRED_END_ROW), endPosition));
+                }
+                SalvagedExpiry.deleteExpiry(context.store(), room.getId());
+                salvagedExpiry = null;
+            }
         }
 
         private void enforcePolicy() {
@@ -249,8 +271,7 @@ final class RetentionEnforcer {
         }
 
         private int readRow(int row) {
-            byte[] value = context.store().get(createKey(row));
-            return value == null ? 0 : ByteReader.getInt(value, 0);
+            return SalvagedExpiry.readPosition(context.store(), room.getNumber(), row);
         }
 
         /** Returns whether the row had another value. */

@@ -53,6 +53,7 @@ public final class SalvagedEvents {
                 appendChunk(target, storedId, chunk);
                 commit.run();
             });
+            log.salvageExpiry(storedId, target);
             if (roomId == null || log.getUnreadableCount() > 0) {
                 new DamageReport(
                                 wallMillis,
@@ -73,6 +74,7 @@ public final class SalvagedEvents {
             }
         }
         source.copyPrefix(Table.REISSUED_EVENTS.createKey(), target);
+        source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);
         TransactionBackup.salvageTags(source, target);
         return eventCount[0];
     }

@@ -1,10 +1,10 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.event.Identifiers;
 import java.util.List;
 import java.util.Optional;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
@@ -39,7 +39,8 @@ record InviteRule(Simulation simulation, ConvergenceRule convergenceRule) {
         Room room = user.server().getNode().getRooms().findRoom(roomId);
         StateEvent localMember = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, user.id());
         return Identifiers.isUserOfServer(invite.getSender(), user.server().getName())
-                && localMember != null && localMember.getId().equals(invite.getId());
+                && localMember != null
+                && localMember.getId().equals(invite.getId());
     }
 
     private boolean isViolated(SimulatedUser user, RoomId roomId) {
@@ -53,7 +54,9 @@ record InviteRule(Simulation simulation, ConvergenceRule convergenceRule) {
         boolean isInvited = member != null
                 && member.getMembership() == Membership.INVITE
                 && !Declines.isDeclined(members.getFirst().getProcess().disk, member);
-        return isInvited != (user.hasRemoteInvite(roomId) || (member != null && isInvited && hasLocalInvite(user, roomId, member)))
+        return isInvited
+                        != (user.hasRemoteInvite(roomId)
+                                || (member != null && isInvited && hasLocalInvite(user, roomId, member)))
                 && simulation.hasConverged(roomId, members)
                 && simulation.getServers().stream()
                         .allMatch(server ->

@@ -28,7 +28,8 @@ class RandomRunTest {
 
     @Test
     void inviteBetweenLocalUsersOutlastsTheLastLocalMember() {
-        assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "985-985", "--evictions")).isZero();
+        assertThat(new CommandLine(new SimulateCommand()).execute("--seeds", "985-985", "--evictions"))
+                .isZero();
     }
 
     @ParameterizedTest

@@ -119,6 +119,19 @@ class DiskDamageTest extends FederationFixture {
     }
 
     @Test
+    void rebuildKeepsExpiredMessagesHidden() throws Exception {
+        sendText("expired");
+        alice.sendRequest("PUT", "/rooms/" + roomId + "/state/m.room.retention/", Map.of("max_lifetime", 8000));
+        waitUntil(() -> listTexts(alice).isEmpty());
+        JsonNode expected = getSummary("north");
+
+        restartWithout(Table.ROOMS.createKey());
+
+        assertThat(listTexts(alice)).isEmpty();
+        assertThat(getSummary("north")).isEqualTo(expected);
+    }
+
+    @Test
     void rebuildKeepsEventIdsLoginsAndTransactionsWithoutAnyDerivedTable() throws Exception {
         JsonClient bob = startSplit();
         String lastId = sendText("last");
