@@ -499,7 +499,7 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
         Item item = items.element();
         if (currentImport == null && mustDefer(item)) {
             deferItem();
-            return PARENT_CHECK_COST + item.bytes.length / 1000;
+            return PARENT_CHECK_COST + item.bytes.length / 1000L;
         }
         if (item.status != null) {
             removeItem();
