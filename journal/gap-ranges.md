@@ -31,6 +31,7 @@ A version of `unequal-links` with 16 servers took 16.0, 17.1 and 18.6 s on three
 
 - **Rates that counted live events.** They arrive in no measured time, so a link of 1 Mbit/s passed for 6 and got a third of the gap.
 - **Reassigning up to the late range's end.** In another log that end can lie behind the whole gap, so the new source repeated its own ranges and was paused for duplicates.
+- **Adding a relay's pause of 3 s to a slow link's turn of 10 s.** A false report then delayed a delivery by 15.8 s, against the 15 s of `BadSourceTest`.
 - **Large first ranges.** They help one wide link, and overload equal thin ones.
 
 ## Open

@@ -131,7 +131,8 @@ public final class FetchScheduler {
         boolean largeGap = target != null || (peer.isShared() && now - lastReportMillis < FetchPolicy.MAX_WAIT_MILLIS);
         boolean relayMayPause =
                 !peer.isOverWan() && (largeGap || now - lastSpuriousFetchMillis < FetchPolicy.MAX_WAIT_MILLIS);
-        long endMillis = now - (relayMayPause ? RELAY_PAUSE_MILLIS : 0);
+        // The turn of a slow link is longer than a relay's pause.
+        long endMillis = now - (relayMayPause && situation.report() != Report.SLOW_LINK ? RELAY_PAUSE_MILLIS : 0);
         long storedMillis =
                 target == null ? lastGapPackMillis : Math.min(lastGapPackMillis, target.getLastProgressMillis());
         long progressMillis = candidate.relation == Relation.OFFER
