@@ -336,9 +336,39 @@ An *anchor* is a user who is never moderated. `--save` keeps the record; a run d
 | Server notices | Rooms of `@Weft:SERVER` get no traffic, and are removed from the record |
 | Declines | Of the erasure events whose `decline` names one invite, that with the least ID is shown, and takes the invite's place in the state |
 | Unread counts | Both bounds also count invites of the user |
+| Synthetic power levels | They set the client's state. Other synthetic state events still remove their key |
+| Gap fills | `K21_gap_fill_incomplete_after_rollback` omits events of an earlier gap that the client never filled: those below the log bound in that window's `prev_batch`, unless a rollback lies between |
+| Stack traces | That of `StorageException: cannot read` is a note on a server with `damage_both` |
 | Pages before a departure | `K15_page_skips_event` follows [the range of pages](../docs/history.md#sync). It omits an event that precedes a removal of the user in the log and not in the graph, unless it lies between the user's latest join and the first event that may have ended it |
 
 ## Findings
 
 Seed 9101 found `K15_page_skips_event` three times, with 1 to 1,049 events. A user left and rejoined in a split while the other side banned or kicked them. The removal replaced the earlier join,
 and `ReadAccess` took that as the latest. So a lagging client got its own later messages without their ancestors. The rejoin now has a range too (`ConcurrentRejoinTest`).
+
+The last six adaptations each followed a finding that the saved record explained. So seed 9205 first had 493 `K21` findings, all inside an unfilled gap.
+
+| Commit | Seed | Options | Requests | Faults | Restores | Wipes | Damage to one copy, to both | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 9ebebdff | 9201 | `--seconds 110` | 32,876 | 16 | 2 | 3 | 2, 2 | 0 |
+| 9ebebdff | 9203 | `--seconds 110 --servers 6 --quarantine-seconds 0 --guest-rooms 2` | 24,479 | 18 | 2 | 3 | 2, 2 | 0 |
+| 9ebebdff | 9205 | `--seconds 110 --topology` | 37,884 | 15 | 3 | 1 | 2, 2 | 0 |
+| 9ebebdff | 9207 | `--seconds 110 --bulks 2 --churn 2` | 48,125 | 13 | 1 | 2 | 2, 2 | 0 |
+| b86b0102 | 9209 | `--servers 6` | 30,030 | 12 | 1 | 1 | 1, 1 | 0 |
+| b86b0102 | 9211 | `--servers 6 --quarantine-seconds 0` | 29,331 | 12 | 1 | 2 | 1, 2 | 0 |
+| b86b0102 | 9213 | `--servers 6` | 31,172 | 11 | 1 | 2 | 0, 2 | 0 |
+
+The script does not cover sliding sync, encryption, push, eviction or retention.
+
+## A late heal beside request floods
+
+Two of 84 completed fault scenarios on six real servers missed P4's bound, both with this one. The sites a (0-1), b (2) and c (3) have 50 Mbit/s among them, and links of 0.6, 0.3 and 0.6 Mbit/s to the metered site d (4-5).
+Servers 1 and 5 run `request_flood`. In the split, d writes 40,000 events to three rooms, and the restored server 0 writes 6,000. Five seconds into the heal the link of b rises to 5 Mbit/s, and 10 s later that of c falls to 30 kbit/s.
+
+| Servers | Heals |
+|---|---|
+| With ranges | 125, 25 and 45 s. In the first, the link of c carried 708 kB from d, against 143 kB in the second |
+| Before ranges (dd36d336) | 25 s, and then 85 s for server 3 in the final await |
+| With ranges, without the floods or without the fall | 25 s each |
+
+The cause is not established. A stream seems to stay on the collapsed link, and `RoomFetcher.isLinkUnused` adds no link to a metered peer. Three runs that forced the gap onto that link without floods took 26 to 34 s.
