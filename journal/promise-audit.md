@@ -362,7 +362,7 @@ The script does not cover sliding sync, encryption, push, eviction or retention.
 
 ## A late heal beside request floods
 
-Two of 84 completed fault scenarios on six real servers missed P4's bound, both with this one. The sites a (0-1), b (2) and c (3) have 50 Mbit/s among them, and links of 0.6, 0.3 and 0.6 Mbit/s to the metered site d (4-5).
+Two of 82 completed fault scenarios on six real servers missed P4's bound, both with this one. The sites a (0-1), b (2) and c (3) have 50 Mbit/s among them, and links of 0.6, 0.3 and 0.6 Mbit/s to the metered site d (4-5).
 Servers 1 and 5 run `request_flood`. In the split, d writes 40,000 events to three rooms, and the restored server 0 writes 6,000. Five seconds into the heal the link of b rises to 5 Mbit/s, and 10 s later that of c falls to 30 kbit/s.
 
 | Servers | Heals |
