@@ -14,6 +14,7 @@ import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 has lost data, and another server that may hold it answers late or not at all. */
 class UncomparedServerTest {
@@ -148,12 +149,28 @@ class UncomparedServerTest {
     /** The eraser and the automatic seal take such permits. */
     @Test
     void unusedSendPermitDoesNotKeepARoomFromWaiting() {
-        // On a path that was measured as a LAN, the whole gap can precede the proof.
+        addThinLink();
+        assertSendWaitsDespiteAPermit(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the proof waits behind the whole gap on a path that was measured as a LAN",
+            withExceptions = AssertionError.class)
+    void unusedSendPermitDoesNotKeepARoomFromWaitingAfterALanBecomesThin() {
+        assertSendWaitsDespiteAPermit(this::addThinLink);
+    }
+
+    private void addThinLink() {
         simulation.getNetwork().addLink(simulation.selectServers(0), List.of(server), 256_000, 50, 0);
+    }
+
+    private void assertSendWaitsDespiteAPermit(Runnable beforeSplit) {
         Fixture fixture = Fixture.createFixture(simulation, 2);
         SimulatedServer.Snapshot snapshot = server.takeSnapshot();
         EventId eventId = fixture.sendMessages(1, 3000);
         fixture.awaitConvergence(0, 1);
+        beforeSplit.run();
         fixture.splitNetwork(1);
         fixture.restartServer(1, stopped -> stopped.restoreBackup(snapshot));
         CompletableFuture<Void> permit = server.getNode().prepareSend(fixture.roomId());
