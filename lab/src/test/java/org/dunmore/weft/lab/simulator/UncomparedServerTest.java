@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -158,6 +159,7 @@ class UncomparedServerTest {
             value = "the proof waits behind the whole gap on a path that was measured as a LAN",
             withExceptions = AssertionError.class)
     void unusedSendPermitDoesNotKeepARoomFromWaitingAfterALanBecomesThin() {
+        simulation.setRoomVersion(RoomVersion.WEFT_2);
         assertSendWaitsDespiteAPermit(this::addThinLink);
     }
 
