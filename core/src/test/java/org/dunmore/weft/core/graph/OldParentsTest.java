@@ -21,7 +21,9 @@ class OldParentsTest {
     private static final int PARENT_COUNT = 60;
 
     @Test
-    @ExpectedToFail("a parent in a segment of its own costs the load of that whole segment")
+    @ExpectedToFail(
+            value = "a parent in a segment of its own costs the load of that whole segment",
+            withExceptions = AssertionError.class)
     void costOfAnOldParentDoesNotGrowWithTheRoom() {
         long smallRoomBytes = measureReadBytes(2 * IdIndex.GENERATION_SIZE);
         long largeRoomBytes = measureReadBytes(32 * IdIndex.GENERATION_SIZE);

@@ -53,7 +53,9 @@ class ForkPropertyTest {
     }
 
     @Test
-    @ExpectedToFail("a canceled event can decide which of two events that cancel each other stands in the first trial")
+    @ExpectedToFail(
+            value = "a canceled event can decide which of two events that cancel each other stands in the first trial",
+            withExceptions = AssertionError.class)
     void canceledEventsDecideNoCycleOnRareSeeds() {
         assertThat(IntStream.of(1493, 6059, 9366).filter(seed -> DeputySplit.canceledEventCancelsAnother(seed, true)))
                 .as("failing seeds")

@@ -87,7 +87,9 @@ class LostLevelsTest {
     }
 
     @Test
-    @ExpectedToFail("a ban by a user below the lost level is no witness, so the fork is decided in an earlier round")
+    @ExpectedToFail(
+            value = "a ban by a user below the lost level is no witness, so the fork is decided in an earlier round",
+            withExceptions = AssertionError.class)
     void forkUnderALostPromotionCancelsNoBanByALowerUser() {
         int lost = setLevels(base, ADMIN, "{'users':{'@user:east':100}}");
         int banned = banUser(room.mergeBranches(lost, setLevels(base, CREATOR, "{}")), MODERATOR, USER);
@@ -107,7 +109,9 @@ class LostLevelsTest {
     }
 
     @Test
-    @ExpectedToFail("without a witness, a fork after the heal gives the same graph as a ban in the split")
+    @ExpectedToFail(
+            value = "without a witness, a fork after the heal gives the same graph as a ban in the split",
+            withExceptions = AssertionError.class)
     void lostPromotionAuthorizesNoBanAfterAHealWithoutModeration() {
         int lost = setLevels(base, ADMIN, PROMOTION);
         int healed = setTopic(room.mergeBranches(lost, setLevels(base, CREATOR, "{}")), CREATOR);
@@ -117,7 +121,9 @@ class LostLevelsTest {
     }
 
     @Test
-    @ExpectedToFail("a change that arrives after a partial heal gives the same graph as a later fork")
+    @ExpectedToFail(
+            value = "a change that arrives after a partial heal gives the same graph as a later fork",
+            withExceptions = AssertionError.class)
     void keepsAChangeThatArrivesAfterAPartialHeal() {
         int lost = setLevels(base, ADMIN, PROMOTION);
         int changed = setTopic(lost, USER);
@@ -242,7 +248,9 @@ class LostLevelsTest {
     }
 
     @Test
-    @ExpectedToFail("the last step of a round makes a cycle effective, also an event whose join that step cancels")
+    @ExpectedToFail(
+            value = "the last step of a round makes a cycle effective, also an event whose join that step cancels",
+            withExceptions = AssertionError.class)
     void levelsInACycleNeedTheJoinOfTheirSender() {
         room.setJoinRule("invite");
         int shared = room.frontier;

@@ -69,13 +69,17 @@ class RevocationPropertyTest {
 
     @Test
     @ExpectedToFail(
-            "concurrent power levels of a higher user, or with another demotion, win the key; servers repair that")
+            value =
+                    "concurrent power levels of a higher user, or with another demotion, win the key; servers repair that",
+            withExceptions = AssertionError.class)
     void rankedReplayKeepsDemotions() {
         assertNoViolation(RoomVersion.WEFT_1, Violation.LOST_DEMOTION);
     }
 
     @Test
-    @ExpectedToFail("a concurrent lift by a user of at least the same level can win the key; servers repair that")
+    @ExpectedToFail(
+            value = "a concurrent lift by a user of at least the same level can win the key; servers repair that",
+            withExceptions = AssertionError.class)
     void rankedReplayKeepsSeals() {
         assertNoViolation(RoomVersion.WEFT_1, Violation.LOST_SEAL);
     }
@@ -94,7 +98,9 @@ class RevocationPropertyTest {
     }
 
     @Test
-    @ExpectedToFail("for example, a demotion cancels no change under a concurrent promotion to the level of its sender")
+    @ExpectedToFail(
+            value = "for example, a demotion cancels no change under a concurrent promotion to the level of its sender",
+            withExceptions = AssertionError.class)
     void rankedReplayCancelsChangesOnRareSeeds() {
         IntStream.of(10_333, 48_293, 57_191, 1_031_129, 1_035_295, 1_047_627, 1_057_685)
                 .forEach(this::rankedReplayCancelsChangesOnSeed);
@@ -108,7 +114,9 @@ class RevocationPropertyTest {
 
     @Test
     @ExpectedToFail(
-            "in about one room in 15,000, a removal is dropped because an event that it depends on is canceled or lost")
+            value =
+                    "in about one room in 15,000, a removal is dropped because an event that it depends on is canceled or lost",
+            withExceptions = AssertionError.class)
     void rankedReplayKeepsRemovalsOnRareSeeds() {
         IntStream.of(11_971, 1_010_289, 1_019_883, 1_026_899, 1_031_129, 1_047_627, 1_053_373)
                 .forEach(this::rankedReplayKeepsRemovalsOnSeed);
@@ -121,44 +129,58 @@ class RevocationPropertyTest {
     }
 
     @Test
-    @ExpectedToFail("in about one room in 20,000, a fork makes the replay decide an old conflict again")
+    @ExpectedToFail(
+            value = "in about one room in 20,000, a fork makes the replay decide an old conflict again",
+            withExceptions = AssertionError.class)
     void rankedReplayIgnoresTheForksOfABannedUserOnRareSeeds() {
         IntStream.of(33_065, 40_816, 43_615, 1_048_420, 1_051_628)
                 .forEach(this::rankedReplayIgnoresTheForksOfABannedUserOnSeed);
     }
 
     @Test
-    @ExpectedToFail("the causal replay takes a concurrent kick for an unban; servers repair that")
+    @ExpectedToFail(
+            value = "the causal replay takes a concurrent kick for an unban; servers repair that",
+            withExceptions = AssertionError.class)
     void keepsBans() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_BAN);
     }
 
     @Test
-    @ExpectedToFail("the causal replay takes a concurrent profile change for a rejoin; servers repair that")
+    @ExpectedToFail(
+            value = "the causal replay takes a concurrent profile change for a rejoin; servers repair that",
+            withExceptions = AssertionError.class)
     void keepsKicks() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_KICK);
     }
 
     @Test
-    @ExpectedToFail("concurrent power levels replace the whole map; servers repair that")
+    @ExpectedToFail(
+            value = "concurrent power levels replace the whole map; servers repair that",
+            withExceptions = AssertionError.class)
     void keepsDemotions() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_DEMOTION);
     }
 
     @Test
-    @ExpectedToFail("the seal event of the lower user is replayed last; servers repair that")
+    @ExpectedToFail(
+            value = "the seal event of the lower user is replayed last; servers repair that",
+            withExceptions = AssertionError.class)
     void keepsSeals() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.LOST_SEAL);
     }
 
     @Test
-    @ExpectedToFail("the causal replay keeps the changes of a user whose revocation is overridden or is replayed late")
+    @ExpectedToFail(
+            value = "the causal replay keeps the changes of a user whose revocation is overridden or is replayed late",
+            withExceptions = AssertionError.class)
     void cancelsConcurrentChangesOfTheTarget() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.KEPT_CHANGE_OF_TARGET);
     }
 
     @Test
-    @ExpectedToFail("the causal replay decides a power event before the invite and the join that it needs")
+    @ExpectedToFail(
+            value = "the causal replay decides a power event before the invite and the join that it needs",
+            withExceptions = AssertionError.class)
     void cancelsDependentChanges() {
         assertNoViolation(RoomVersion.MATRIX_12, Violation.KEPT_DEPENDENT_CHANGE);
     }

@@ -53,7 +53,9 @@ class CostlyPackTest {
     }
 
     @Test
-    @ExpectedToFail("a pack starts over for one state event, and later ones wait until it is stored")
+    @ExpectedToFail(
+            value = "a pack starts over for one state event, and later ones wait until it is stored",
+            withExceptions = AssertionError.class)
     void everyStateEventWaitsForAtMostASecondOfResolution() {
         assertThat(measureSends(RoomVersion.MATRIX_12, String::valueOf))
                 .allMatch(workCount -> workCount < MAX_WORK_COUNT);

@@ -79,7 +79,9 @@ class FalseDelayTest {
     }
 
     @Test
-    @ExpectedToFail("only a whole pack can be checked, so its bytes extend the timeout as those of a slow link do")
+    @ExpectedToFail(
+            value = "only a whole pack can be checked, so its bytes extend the timeout as those of a slow link do",
+            withExceptions = AssertionError.class)
     void joinFailsWithinTwoMinutesIfItsSourceSendsAnEndlessPack() {
         AttackFixture fixture = createEndlessPackFixture();
         Simulation simulation = fixture.simulation;

@@ -46,7 +46,9 @@ class HostileJoinSourceTest {
     }
 
     @Test
-    @ExpectedToFail("a join fails after 100 s without an event, which joinFailsWithinTwoMinutes requires")
+    @ExpectedToFail(
+            value = "a join fails after 100 s without an event, which joinFailsWithinTwoMinutes requires",
+            withExceptions = AssertionError.class)
     void joinReturnsToANamedServerAfterACutOf150Seconds() {
         assertJoinOutlastsCut(150_000);
     }

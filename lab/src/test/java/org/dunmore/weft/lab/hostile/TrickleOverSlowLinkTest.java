@@ -10,7 +10,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Each of six servers takes its turn as a trickling source, while one copy of the gap takes 25 s of the link. */
 class TrickleOverSlowLinkTest {
     @Test
-    @ExpectedToFail("a trickle passes for a slow link, and defers the other sources")
+    @ExpectedToFail(
+            value = "a trickle passes for a slow link, and defers the other sources",
+            withExceptions = AssertionError.class)
     void healEndsWithinAMinute() {
         for (int index : List.of(5, 2, 0, 1, 3, 4)) {
             AttackFixture fixture =

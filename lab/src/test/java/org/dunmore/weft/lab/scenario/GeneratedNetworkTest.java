@@ -22,7 +22,9 @@ class GeneratedNetworkTest {
 
     /** Runs the first small network with each feature, and stops at the first miss. */
     @Test
-    @ExpectedToFail("heals exceed their permitted bytes, and live messages wait behind a gap")
+    @ExpectedToFail(
+            value = "heals exceed their permitted bytes, and live messages wait behind a gap",
+            withExceptions = AssertionError.class)
     void smallNetworksHealWithinTheirTargetsAndGuards() {
         for (Feature feature :
                 List.of(Feature.KILL, Feature.NO_LABELS, Feature.NAT, Feature.HOSTILE, Feature.CHANGE_IN_HEAL)) {

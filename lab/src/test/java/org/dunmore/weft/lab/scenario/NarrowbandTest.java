@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 class NarrowbandTest {
     /** Runs {@code narrowband-12} at half its rate, with a smaller gap, and stops at the first late seed. */
     @Test
-    @ExpectedToFail("some seeds take up to 190 s, for a bound of 130 s")
+    @ExpectedToFail(value = "some seeds take up to 190 s, for a bound of 130 s", withExceptions = AssertionError.class)
     void healsOverSixteenKilobitsWithinTheSlowLinkBound() throws IOException {
         ObjectNode source = (ObjectNode)
                 ScenarioParser.readScenario(Path.of("..", "scenarios", "dissemination", "narrowband-12.json"))

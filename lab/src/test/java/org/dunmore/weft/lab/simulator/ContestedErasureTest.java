@@ -155,7 +155,9 @@ class ContestedErasureTest {
     }
 
     @Test
-    @ExpectedToFail("a departed origin may not read the redaction, so it cannot verify the request")
+    @ExpectedToFail(
+            value = "a departed origin may not read the redaction, so it cannot verify the request",
+            withExceptions = AssertionError.class)
     void departedOriginSignsNoRequestWithoutRedaction() {
         createRoom(1);
         fixture.awaitEvent(CREATOR, fixture.setMembership(AUTHOR, AUTHOR, "leave"));

@@ -141,7 +141,9 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail("the room's only server cannot store the joins, so nobody tells the joiners of each other")
+    @ExpectedToFail(
+            value = "the room's only server cannot store the joins, so nobody tells the joiners of each other",
+            withExceptions = AssertionError.class)
     void joinersMeetAlthoughTheDiskFillsAfterTheirHistory() {
         Simulation simulation = new Simulation(1, 3);
         simulation

@@ -30,7 +30,9 @@ class LateDeliveryTest {
 
     /** Each room has another ranking. In some, the cut takes all first candidates at the other site. */
     @Test
-    @ExpectedToFail("a dead candidate costs a round trip, and one without a connection two")
+    @ExpectedToFail(
+            value = "a dead candidate costs a round trip, and one without a connection two",
+            withExceptions = AssertionError.class)
     void sideDeliversWithinTwoSecondsOfACutInEveryRoom() {
         for (int roomIndex = 1; roomIndex <= 60; roomIndex++) {
             assertThat(measureDeliveryAfterCut(roomIndex, roomIndex, 150_000))
@@ -98,7 +100,9 @@ class LateDeliveryTest {
 
     /** Half of 80 servers join across 256 kbit/s at once. The random seeds have such joins too, but depend on timing. */
     @Test
-    @ExpectedToFail("each new server takes its own copy of the directory, and connections time out behind those")
+    @ExpectedToFail(
+            value = "each new server takes its own copy of the directory, and connections time out behind those",
+            withExceptions = AssertionError.class)
     void joinsOverACongestedLinkGetAResponseWithinAMinute() {
         Simulation simulation = new Simulation(1, 80);
         simulation.disableEventChecks();

@@ -206,7 +206,9 @@ class MediaPathTest {
     }
 
     @Test
-    @ExpectedToFail("only the first 4 hops of a search delay their queries to metered peers")
+    @ExpectedToFail(
+            value = "only the first 4 hops of a search delay their queries to metered peers",
+            withExceptions = AssertionError.class)
     void pathAvoidsAMeteredServerFromTheFifthHop() {
         // Either branch can win the race, so a single distance can pass by chance.
         IntStream.rangeClosed(4, 8).forEach(branchHopCount -> assertPathAvoidsMeteredBranch(2, branchHopCount));

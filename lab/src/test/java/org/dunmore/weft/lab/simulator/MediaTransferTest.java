@@ -274,7 +274,9 @@ class MediaTransferTest {
     }
 
     @Test
-    @ExpectedToFail("only a server with a joined user may read the files of a room")
+    @ExpectedToFail(
+            value = "only a server with a joined user may read the files of a room",
+            withExceptions = AssertionError.class)
     void forwardIsFetchedAfterItsServerHasLeftTheRoomOfTheOriginal() {
         List<MediaId> ids = forwardFilesInASplit(1);
         leaveAndHeal();

@@ -19,7 +19,9 @@ class RelaySearchTest {
     }
 
     @Test
-    @ExpectedToFail("the idle traffic of a metered server permits too few probes for 21 relays in 60 s")
+    @ExpectedToFail(
+            value = "the idle traffic of a metered server permits too few probes for 21 relays in 60 s",
+            withExceptions = AssertionError.class)
     void campsMeetAtTheOnlyServerThatReturns() {
         for (long seed = 1; seed <= 4; seed++) {
             assertCampsMeet(seed, 90, _ -> "headquarters");
@@ -27,7 +29,9 @@ class RelaySearchTest {
     }
 
     @Test
-    @ExpectedToFail("one rotation over 21 sites takes about 55 s of a metered server's idle traffic")
+    @ExpectedToFail(
+            value = "one rotation over 21 sites takes about 55 s of a metered server's idle traffic",
+            withExceptions = AssertionError.class)
     void campsMeetAtTheOnlyOneOfManySitesThatReturns() {
         for (long seed = 1; seed <= 4; seed++) {
             assertCampsMeet(seed, 90, index -> "depot" + index);

@@ -180,7 +180,9 @@ class SlowPeerTest {
 
     @Test
     @ExpectedToFail(
-            "an existing member takes 33 forks within minutes for a flood, and suspends their origin for an hour")
+            value =
+                    "an existing member takes 33 forks within minutes for a flood, and suspends their origin for an hour",
+            withExceptions = AssertionError.class)
     void membersFollowAServerWithVeryManyRecentForks() {
         joinAfterRestores(40, 0);
     }

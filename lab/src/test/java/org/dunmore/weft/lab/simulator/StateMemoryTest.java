@@ -73,7 +73,7 @@ class StateMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("no room is ever unloaded")
+    @ExpectedToFail(value = "no room is ever unloaded", withExceptions = AssertionError.class)
     void idleRoomsTakeBoundedHeap() {
         assertThat(measureRoomGrowthBytes()).isLessThan(MAX_GROWTH_BYTES);
     }

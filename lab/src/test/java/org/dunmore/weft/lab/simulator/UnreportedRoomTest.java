@@ -78,7 +78,9 @@ class UnreportedRoomTest {
     }
 
     @Test
-    @ExpectedToFail("before its first contact, it has the disk and the input of a new server")
+    @ExpectedToFail(
+            value = "before its first contact, it has the disk and the input of a new server",
+            withExceptions = AssertionError.class)
     void wipedServerWithoutSeedsAnswersOnlyWithItsRooms() {
         Fixture fixture = wipeServerWithoutSeeds();
 

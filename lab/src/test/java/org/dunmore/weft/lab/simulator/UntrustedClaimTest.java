@@ -46,7 +46,9 @@ class UntrustedClaimTest {
 
     /** Server 1 ignores the revocation of server 2, whose message cites an event that followed the revocation. */
     @Test
-    @ExpectedToFail("a revocation closes connections, but invalidates no event")
+    @ExpectedToFail(
+            value = "a revocation closes connections, but invalidates no event",
+            withExceptions = AssertionError.class)
     void relayDeliversNoEventThatAKeySignedAfterItsRevocation() {
         Simulation simulation = new Simulation(1, 3);
         FrameFilter filter = new FrameFilter(simulation.getServer(1));

@@ -126,7 +126,9 @@ class RegistrationTest {
     }
 
     @Test
-    @ExpectedToFail("the store is the same as that of aPowerLevelReservesTheNameOfAnInvitedUser")
+    @ExpectedToFail(
+            value = "the store is the same as that of aPowerLevelReservesTheNameOfAnInvitedUser",
+            withExceptions = AssertionError.class)
     void inviteeWithAPowerLevelCanRegisterLater() {
         server.registerUser("amal")
                 .createRoom("{'invite':['@bo:a.test'],'power_level_content_override':{'users':{'@bo:a.test':100}}}");

@@ -71,7 +71,9 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("the messages follow all winning power levels, and the ban that they ignore names another user")
+    @ExpectedToFail(
+            value = "the messages follow all winning power levels, and the ban that they ignore names another user",
+            withExceptions = AssertionError.class)
     void sealsAUserWhoPostsUnderAPromotionThatABanCanceled() {
         assertSealUnderCanceledPromotion(RoomVersion.WEFT_1);
     }
@@ -375,7 +377,9 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("an honest server whose link delays the request and the ping is the same input")
+    @ExpectedToFail(
+            value = "an honest server whose link delays the request and the ping is the same input",
+            withExceptions = AssertionError.class)
     void sealsAfterEightArrivalsWithoutAnAnswerOrAPong() {
         creator.setMembership(room, bob, "ban");
 
@@ -461,7 +465,9 @@ class AutoSealTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("an honest backlog that takes over an hour is the same input: HonestSealFaultTest")
+    @ExpectedToFail(
+            value = "an honest backlog that takes over an hour is the same input: HonestSealFaultTest",
+            withExceptions = AssertionError.class)
     void sealsAServerThatImitatesABacklogWithinAnHour() {
         creator.setMembership(room, bob, "ban");
 

@@ -16,7 +16,9 @@ class LateRepairTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("the lapse rule reads only the state before the oldest descendant, which precedes the heal")
+    @ExpectedToFail(
+            value = "the lapse rule reads only the state before the oldest descendant, which precedes the heal",
+            withExceptions = AssertionError.class)
     void banStaysCanceledIfItsSenderWasDemotedBeforeTheHeal() {
         moderator.setMembership(room, bystander, "ban");
         TestServer.healServers(room, west, east);

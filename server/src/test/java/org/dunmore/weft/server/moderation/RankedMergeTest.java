@@ -183,7 +183,9 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
-    @ExpectedToFail("the repair is a witness, because the replay does not read its marker")
+    @ExpectedToFail(
+            value = "the repair is a witness, because the replay does not read its marker",
+            withExceptions = AssertionError.class)
     void repairAfterAPartialHealCancelsNoChangeUnderALostPromotion() {
         setLevel(northAdmin, member, 50);
         setLevel(northAdmin, moderator, 0);
@@ -236,7 +238,9 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
-    @ExpectedToFail("the higher user's power levels win, and no repair repeats a promotion")
+    @ExpectedToFail(
+            value = "the higher user's power levels win, and no repair repeats a promotion",
+            withExceptions = AssertionError.class)
     void promotionSurvivesAHigherUsersConcurrentDemotionOfAnotherUser() {
         setLevel(creator, moderator, 0);
         setLevel(northAdmin, bystander, 10);
@@ -246,7 +250,9 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
-    @ExpectedToFail("a key holds one event, and only the server of a demotion's sender repeats it")
+    @ExpectedToFail(
+            value = "a key holds one event, and only the server of a demotion's sender repeats it",
+            withExceptions = AssertionError.class)
     void demotionHoldsBesideAHigherUsersLevelsWhileItsOriginIsDown() {
         setLevel(northAdmin, moderator, 0);
         setLevel(creator, bystander, 10);
@@ -257,7 +263,9 @@ class RankedMergeTest extends RevocationMerges {
     }
 
     @Test
-    @ExpectedToFail("the same graph results if the moderator closes the room in a split")
+    @ExpectedToFail(
+            value = "the same graph results if the moderator closes the room in a split",
+            withExceptions = AssertionError.class)
     void backdatedJoinRuleKeepsALaterMember() {
         TestServer hostile = east.forkServer();
         TestUser newcomer = north.getUser("newcomer");

@@ -140,7 +140,9 @@ class RepairAfterHealTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("the marker and the label of a repair must fit into the content with the current levels")
+    @ExpectedToFail(
+            value = "the marker and the label of a repair must fit into the content with the current levels",
+            withExceptions = AssertionError.class)
     void repairsADemotionIfTheLevelsHaveTheMaximumSize() {
         setLevel(northAdmin, moderator, 0);
         Room stored = east.getRoom(room);

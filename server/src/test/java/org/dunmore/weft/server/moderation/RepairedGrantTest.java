@@ -88,7 +88,9 @@ class RepairedGrantTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a promotion chain ends at the repair that restored the promotion")
+    @ExpectedToFail(
+            value = "a promotion chain ends at the repair that restored the promotion",
+            withExceptions = AssertionError.class)
     void banCancelsARedactionUnderARestoredPromotion() {
         EventId reportId = creator.sendText(room, "report");
         demoteModeratorInSplit();
@@ -122,7 +124,9 @@ class RepairedGrantTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("only the server that wrote a repair withdraws the grants that it copied")
+    @ExpectedToFail(
+            value = "only the server that wrote a repair withdraws the grants that it copied",
+            withExceptions = AssertionError.class)
     void banCancelsACopiedPromotionWhileTheServerOfTheRepairIsDown() {
         demoteModeratorInSplit();
         north.wallMillis += 60_000;
@@ -137,7 +141,9 @@ class RepairedGrantTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a repair waits until each higher user's server has written a state event after the promotion")
+    @ExpectedToFail(
+            value = "a repair waits until each higher user's server has written a state event after the promotion",
+            withExceptions = AssertionError.class)
     void demotionHoldsBesideAPromotionThatNoStateEventFollows() {
         demoteModeratorInSplit();
         north.wallMillis += 60_000;

@@ -137,7 +137,9 @@ public abstract class RevocationMerges extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("an own leave cancels nothing, because a restored server writes the same graph")
+    @ExpectedToFail(
+            value = "an own leave cancels nothing, because a restored server writes the same graph",
+            withExceptions = AssertionError.class)
     void departedUserAdmitsNobodyOnAFork() {
         makeRoomPrivate();
         TestServer hostile = east.forkServer();

@@ -199,7 +199,9 @@ class RevocationRepairTest extends ThreeServerRoom {
 
     /** The rest of the backlog, which arrives for over a minute, may lift the ban. */
     @Test
-    @ExpectedToFail("a slow backlog and a target's trickle are the same input, so a repair waits for only 20 s")
+    @ExpectedToFail(
+            value = "a slow backlog and a target's trickle are the same input, so a repair waits for only 20 s",
+            withExceptions = AssertionError.class)
     void waitsWhileASlowBacklogArrives() {
         overrideBan(creator);
         west.pendingEventCount = 1;

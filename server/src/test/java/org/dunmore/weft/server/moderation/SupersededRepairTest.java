@@ -54,7 +54,9 @@ class SupersededRepairTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("the replay takes a repair for a new demotion, and only revocations and grants are written again")
+    @ExpectedToFail(
+            value = "the replay takes a repair for a new demotion, and only revocations and grants are written again",
+            withExceptions = AssertionError.class)
     void keepsTheTopicOfAReinstatedModerator() {
         reinstateModerator();
         moderator.setState(room, "m.room.topic", "", "{}");

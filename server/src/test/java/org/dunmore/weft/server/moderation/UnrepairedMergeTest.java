@@ -16,55 +16,65 @@ class UnrepairedMergeTest extends RevocationMerges {
 
     @Test
     @Override
-    @ExpectedToFail("the repeated kick follows the changes that the first one should have canceled")
+    @ExpectedToFail(
+            value = "the repeated kick follows the changes that the first one should have canceled",
+            withExceptions = AssertionError.class)
     void kickCancelsTheChangesOfAUserWhoChangesTheirProfile() {
         super.kickCancelsTheChangesOfAUserWhoChangesTheirProfile();
     }
 
     @Test
     @Override
-    @ExpectedToFail("the repeated ban follows the bans that the first one should have canceled")
+    @ExpectedToFail(
+            value = "the repeated ban follows the bans that the first one should have canceled",
+            withExceptions = AssertionError.class)
     void banThatAKickLiftedCancelsTheBansOfItsTarget() {
         super.banThatAKickLiftedCancelsTheBansOfItsTarget();
     }
 
     @Test
     @Override
-    @ExpectedToFail("the replay decides the join rule before the invite and the join that it needs")
+    @ExpectedToFail(
+            value = "the replay decides the join rule before the invite and the join that it needs",
+            withExceptions = AssertionError.class)
     void banCancelsAJoinRuleThatDependsOnItsTargetsInvite() {
         super.banCancelsAJoinRuleThatDependsOnItsTargetsInvite();
     }
 
     @Test
     @Override
-    @ExpectedToFail("a higher user's join rule pulls the levels that it cites ahead of the ban")
+    @ExpectedToFail(
+            value = "a higher user's join rule pulls the levels that it cites ahead of the ban",
+            withExceptions = AssertionError.class)
     void banCancelsLevelsThatAHigherUsersJoinRuleCites() {
         super.banCancelsLevelsThatAHigherUsersJoinRuleCites();
     }
 
     @Test
     @Override
-    @ExpectedToFail("only the server of a ban's sender repeats the ban")
+    @ExpectedToFail(value = "only the server of a ban's sender repeats the ban", withExceptions = AssertionError.class)
     void banHoldsWhileItsOriginIsDown() {
         super.banHoldsWhileItsOriginIsDown();
     }
 
     @Test
     @Override
-    @ExpectedToFail("a repair needs a sender who is still joined")
+    @ExpectedToFail(value = "a repair needs a sender who is still joined", withExceptions = AssertionError.class)
     void banHoldsAfterItsSenderHasLeft() {
         super.banHoldsAfterItsSenderHasLeft();
     }
 
     @Test
     @Override
-    @ExpectedToFail("a repair restores only entries of users")
+    @ExpectedToFail(value = "a repair restores only entries of users", withExceptions = AssertionError.class)
     void raisedThresholdHoldsDespiteConcurrentLevels() {
         super.raisedThresholdHoldsDespiteConcurrentLevels();
     }
 
     @Test
-    @ExpectedToFail("a repair of a ban can override an unban and a rejoin that its server has not yet received")
+    @ExpectedToFail(
+            value = "a repair of a ban can override an unban and a rejoin that its server has not yet received",
+            withExceptions = AssertionError.class)
     void rejoinAfterAnUnbanSurvivesAConcurrentRepair() {
         westAdmin.setMembership(room, bystander, "ban");
         moderator.setMembership(room, bystander, "leave");
@@ -80,28 +90,36 @@ class UnrepairedMergeTest extends RevocationMerges {
 
     @Test
     @Override
-    @ExpectedToFail("a leave that cites older power levels is replayed before its sender's concurrent invite")
+    @ExpectedToFail(
+            value = "a leave that cites older power levels is replayed before its sender's concurrent invite",
+            withExceptions = AssertionError.class)
     void leaveAfterARestoreKeepsTheInvitee() {
         super.leaveAfterARestoreKeepsTheInvitee();
     }
 
     @Test
     @Override
-    @ExpectedToFail("a backdated leave is replayed before its sender's concurrent invite")
+    @ExpectedToFail(
+            value = "a backdated leave is replayed before its sender's concurrent invite",
+            withExceptions = AssertionError.class)
     void backdatedLeaveKeepsTheInvitee() {
         super.backdatedLeaveKeepsTheInvitee();
     }
 
     @Test
     @Override
-    @ExpectedToFail("a join rule rejects every concurrent join, whatever the level of its user")
+    @ExpectedToFail(
+            value = "a join rule rejects every concurrent join, whatever the level of its user",
+            withExceptions = AssertionError.class)
     void backdatedJoinRuleKeepsALaterAdministrator() {
         super.backdatedJoinRuleKeepsALaterAdministrator();
     }
 
     @Test
     @Override
-    @ExpectedToFail("a repair copies all of the current power levels, and only grants to users are withdrawn")
+    @ExpectedToFail(
+            value = "a repair copies all of the current power levels, and only grants to users are withdrawn",
+            withExceptions = AssertionError.class)
     void banCancelsAThresholdThatARepairCopied() {
         super.banCancelsAThresholdThatARepairCopied();
     }

@@ -56,7 +56,9 @@ class CanceledLiftTest extends ThreeServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a repair withdraws a grant that it copied for any concurrent demotion of the grant's sender")
+    @ExpectedToFail(
+            value = "a repair withdraws a grant that it copied for any concurrent demotion of the grant's sender",
+            withExceptions = AssertionError.class)
     void copiedLiftCountsIfItsSendersDemotionPermitsIt() {
         assertLevelAfterCopiedLift(74, 60);
     }

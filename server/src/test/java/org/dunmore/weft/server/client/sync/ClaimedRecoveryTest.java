@@ -15,7 +15,9 @@ class ClaimedRecoveryTest extends TwoServerRoom {
     }
 
     @Test
-    @ExpectedToFail("a server's report that lost events have returned cannot be verified, and prevents a final seal")
+    @ExpectedToFail(
+            value = "a server's report that lost events have returned cannot be verified, and prevents a final seal",
+            withExceptions = AssertionError.class)
     void sealStaysAlthoughTheServerClaimsARecovery() {
         assertSealStays(true);
     }

@@ -99,7 +99,9 @@ class LiftedSealSyncTest extends TwoServerRoom {
 
     /** With {@code timelineSupport}, matrix-js-sdk keeps a redacted event across a limited timeline. */
     @Test
-    @ExpectedToFail("a provisional seal causes a synthetic redaction, which its lift cannot undo")
+    @ExpectedToFail(
+            value = "a provisional seal causes a synthetic redaction, which its lift cannot undo",
+            withExceptions = AssertionError.class)
     void liftedMessageHasNoRedactionInAnyTimeline() {
         SyncClient client = new SyncClient(alice, room);
         setSeal(moderator, true);
