@@ -1,4 +1,4 @@
-"""Measures the first /sync of a client that was offline during a heal (docs/history.md).
+"""Measures the first /sync of a client that was offline during a heal (docs/spec/history.md).
 
 Arguments: the number of messages on each side of the split.
 """

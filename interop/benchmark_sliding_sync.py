@@ -1,4 +1,4 @@
-"""Measures sliding sync for a user with many rooms (docs/sliding-sync.md).
+"""Measures sliding sync for a user with many rooms (docs/reference/sliding-sync.md).
 
 Arguments: the number of rooms.
 """

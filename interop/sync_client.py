@@ -1,4 +1,4 @@
-"""A minimal Matrix client that applies /sync responses as docs/history.md prescribes."""
+"""A minimal Matrix client that applies /sync responses as docs/spec/history.md prescribes."""
 
 import http.client
 import json

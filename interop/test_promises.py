@@ -1,4 +1,4 @@
-"""The promises of docs/history.md that a run record cannot show, on real servers that are cut off and killed."""
+"""The promises of docs/spec/history.md that a run record cannot show, on real servers that are cut off and killed."""
 
 import random
 

@@ -17,7 +17,7 @@ and wins if the state changes at all. Every rule passes the seven public vectors
 | v2.1 | Present | 600 | Yes | No |
 | Read the last accepted non-descendant, and overwrite no descendant | Fixed | 491 | Yes | No |
 | Replay each power event's causal past first, and overwrite no descendant | Fixed | 182 | No | No |
-| Chosen (docs/resolution.md) | Fixed | 0 | Yes | Yes |
+| Chosen (docs/spec/resolution.md) | Fixed | 0 | Yes | Yes |
 
 The chosen rule takes its reads from the first and part of its order from the second:
 

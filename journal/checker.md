@@ -82,6 +82,6 @@ and lost it in the next restore. No export had the target, so nothing could just
 
 ## The register version
 
-The checker's implementation was written from docs/registers.md, without reading the server's. It agreed with the server on the first 3,000 random graphs.
+The checker's implementation was written from docs/spec/registers.md, without reading the server's. It agreed with the server on the first 3,000 random graphs.
 
 A literal resolution of every merged frontier is quadratic. An operation reads nothing that follows it, so the checker keeps each decision with the queue item that made it, and replays only the operations that do not precede a new or changed one. The only influence on the past is the confirmation of a join, which enlarges that region. `test/registers.test.js` compares this with the literal rules at every step; 3,000 histories of 120 steps had no difference.

@@ -12,7 +12,7 @@ Handlers ran in order of arrival, and a full buffer refused whoever came next. `
 | 1,000 concurrent `/publicRooms`; large JSON bodies | A send timed out after 60 s |
 | Bodies in chunks of one byte, without a login | A send took 35.1 s |
 
-docs/overload.md has the design and its figures. All runs shared a busy host, and the versions were not run alternately.
+docs/reference/overload.md has the design and its figures. All runs shared a busy host, and the versions were not run alternately.
 
 ## Steps
 

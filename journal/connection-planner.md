@@ -1,6 +1,6 @@
 # One planner for dials
 
-[docs/connections.md](../docs/connections.md) describes the result. All figures are simulated, and single runs unless several are given.
+[docs/internals/connections.md](../docs/internals/connections.md) describes the result. All figures are simulated, and single runs unless several are given.
 Other work changed fetching and compression meanwhile, so only figures in one table row, or said to share a commit, are comparable.
 
 ## Problem

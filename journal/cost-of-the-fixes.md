@@ -72,7 +72,7 @@ Each cell has the three runs in order.
 | Violations | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
 | Misses in `split_delivery` | Not reported | 1, 1, 1 | Not reported | 1, 1, 4 |
 
-- Every run of 2070d4e under load missed the [bound on delivery within a side](bug-cut-stalls-delivery-within-side.md), and would fail with `--require-split-delivery`.
+- Every run of 2070d4e under load missed the [bound on delivery within a side](bugs/cut-stalls-delivery-within-side.md), and would fail with `--require-split-delivery`.
   In `hostile-satellite`, 4, 2 and 6 of one side's 45 deliveries in the first 5 s were late. That sample is small because the load stops at the cut.
   The third run also had 3 late of the other side's 57, and 1.4% and 2.4% of the sides' deliveries over the whole split.
 - The runner's own target, 10 s + 1.5 × the floor, is 20.5 s for `unequal-links`, which d310361 missed twice. For `hostile-satellite` it is 14.8 s, which every run missed.

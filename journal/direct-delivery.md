@@ -34,7 +34,7 @@ The whole `unequal-links` (`--join-bodies 16 --fill-rate 20000 --max-wait 8`) st
 It healed in 12.5 s against 10.0, and the p99 in its heal was 9.0 s against 6.7; that build had other changes too, and the cause is not established.
 
 In `camps`, the preference for a parent outside the camps was among the changes that took the p99 after the blocks from 6.3 s to 0.8 s.
-The [backoff of blocked pairs](../docs/connections.md#blocked-pairs) took the dials of its heal from 46,163 to 9,326, with no gain in time (157 and 154 s), because those dials cross no link of that scenario.
+The [backoff of blocked pairs](../docs/internals/connections.md#blocked-pairs) took the dials of its heal from 46,163 to 9,326, with no gain in time (157 and 154 s), because those dials cross no link of that scenario.
 
 ## What failed
 

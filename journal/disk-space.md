@@ -33,7 +33,7 @@ Samples are hours of running time, so no clock enters. A week's rate alone would
 
 ## Forgotten rooms
 
-The guess was that a left room serves only its former members. Other servers need it too, and each such use became a condition in [docs/disk-space.md](../docs/disk-space.md) or a part of the tombstone.
+The guess was that a left room serves only its former members. Other servers need it too, and each such use became a condition in [docs/reference/disk-space.md](../docs/reference/disk-space.md) or a part of the tombstone.
 
 | Fault of a plain deletion | Design |
 |---|---|

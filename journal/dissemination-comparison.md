@@ -16,7 +16,7 @@ upper case for `scenario simulate`).
 
 ## Method
 
-`./weft scenario simulate FILE --scale F --seed N` (docs/simulator.md), seeds 1 to 3, at commit 1965601. A cell with one value of
+`./weft scenario simulate FILE --scale F --seed N` (docs/internals/simulator.md), seeds 1 to 3, at commit 1965601. A cell with one value of
 the heal time had only seed 1. `radio-40` ran with the fix of the 50 s herd below, which both designs share.
 
 - **Simulated time has no CPU cost.** The `heal-150` times show detection and round trips only, and hide B's 9,000 handshakes.

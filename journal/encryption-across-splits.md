@@ -4,7 +4,7 @@
 
 A Matrix client that cannot query or claim a device's key sends its message anyway, and that device can never read it. Every split would lose messages that way.
 So would a restore that drops an unread room key or reissues a one-time key, and a bundle that carries events without their keys.
-[encryption.md](../docs/encryption.md) and [mailbox.md](../docs/mailbox.md) describe the result. Only the options with numbers below were built; the others were rejected by argument.
+[encryption.md](../docs/reference/encryption.md) and [mailbox.md](../docs/spec/mailbox.md) describe the result. Only the options with numbers below were built; the others were rejected by argument.
 
 ## One-time keys
 

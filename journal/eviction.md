@@ -32,7 +32,7 @@ No send was refused, and a user paged back to every message in both. **The budge
 
 An independent run with English words and 32 MiB refused none of 353,824 sends, but passed its budget at three times, and ended at 56 MiB against 164.
 
-Of 2,100 random runs with `--evictions`, two failed, and neither had evicted anything. In seed 985 a user invites another of the same server and leaves. `InviteRule` looked only at the invites that other servers report, whereas a sync takes this one from the room's state. Seed 1911 still fails: over 50 servers share a link of 256 kbit/s, and a join has no response after 92 s. That matches [joins on a congested link](bug-joins-wait-on-congested-link.md); the link's queue was not measured.
+Of 2,100 random runs with `--evictions`, two failed, and neither had evicted anything. In seed 985 a user invites another of the same server and leaves. `InviteRule` looked only at the invites that other servers report, whereas a sync takes this one from the room's state. Seed 1911 still fails: over 50 servers share a link of 256 kbit/s, and a join has no response after 92 s. That matches [joins on a congested link](bugs/joins-wait-on-congested-link.md); the link's queue was not measured.
 
 ## Wrong guesses
 

@@ -36,5 +36,5 @@ The first generator allowed 3,000,000 deliveries a fill. Most floors were then u
 ## TCP
 
 The plan was to replace the simulated window rule by a model of BBR. Measurement made that unnecessary: on three links, the last of one or four
-transfers ended within 12% of the kernel's time (`docs/simulator.md`). Single shares differ by up to a factor of two, in either direction.
+transfers ended within 12% of the kernel's time (`docs/internals/simulator.md`). Single shares differ by up to a factor of two, in either direction.
 A bulk transfer beside hundreds of small flows was not compared.

@@ -78,7 +78,7 @@ pack was authorized in one slice, so fair queueing acted only afterwards.
 
 Refusing costly packs would break convergence, because an honest server that writes during a catch-up produces the same shape. The fix is
 to authorize a pack in slices while the room's appends wait. That is now built, with slices of 20 ms of counted work. Readers reach the state graph only
-through stored frontiers, and any other writer aborts the import, which then starts over. The attacked room itself still waited, until [a later fix](bug-costly-pack-blocks-sends.md).
+through stored frontiers, and any other writer aborts the import, which then starts over. The attacked room itself still waited, until [a later fix](bugs/costly-pack-blocks-sends.md).
 
 ## Retained heap under fork floods
 

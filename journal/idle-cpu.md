@@ -16,7 +16,7 @@ Ten servers with 120 rooms (`capacity/live.json`) used 2.1 to 2.5% of a core eac
 ## The changes
 
 A tree was recomputed every 2 s under load, every 1.5 s in a split, and every 30 s while idle. Mostly that only renewed leases: of dials, and of the use of connections.
-Both now stand until the room withdraws them, and a tree is [recomputed on a change](../docs/live.md#when-a-tree-is-recomputed).
+Both now stand until the room withdraws them, and a tree is [recomputed on a change](../docs/internals/live.md#when-a-tree-is-recomputed).
 
 Giving each of the tree's timeouts its own deadline would remove the remaining polling of an unstable tree. It was not done, because one missed deadline leaves a room without a parent.
 One such case showed up anyway: the exchange of a parent pings the candidate and accepts the pong for 1.5 s, so it never completed at longer intervals.

@@ -1,6 +1,6 @@
 # Invites and declines of users outside a room
 
-The result is in [docs/invites.md](../docs/invites.md).
+The result is in [docs/spec/invites.md](../docs/spec/invites.md).
 
 ## Problem
 

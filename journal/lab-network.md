@@ -35,7 +35,7 @@ emulator discards such packets.
 | A user-space queue on a TUN device | Built |
 
 Policy routing sends packets between linked sites' /16 prefixes to one TUN device, ahead of the `local` table. The emulator
-computes each packet's arrival time when it reads it, so timer errors do not accumulate into the rate. `docs/lab.md` has the
+computes each packet's arrival time when it reads it, so timer errors do not accumulate into the rate. `docs/internals/lab.md` has the
 measurements: the round trip is 2 to 4 ms above the setting on a loaded machine (9 to 10 ms at 256 kbit/s, where transmission
 counts), and a 100 Mbit/s link carries 93 of a possible 96.5 Mbit/s. A single BBR connection gets only 7.2 to 7.8 Mbit/s of a
 10 Mbit/s, 600 ms link over its first 25 MB, which is a floor under the satellite scenarios.

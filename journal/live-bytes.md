@@ -9,7 +9,7 @@ Between the sites of `unequal-links.json` it was 716. It is now 371, so **the li
 | Change | IP bytes | Packs | Announcements |
 |---|---|---|---|
 | None | 716 | 292 | 92 |
-| [Live packs](../docs/protocol.md#live-packs) | 568 | 142 | 94 |
+| [Live packs](../docs/spec/protocol.md#live-packs) | 568 | 142 | 94 |
 | Events wait for a quarter of the round trip | 498 | 127 | 96 |
 | Announcements outside lazy links wait for half their interval, or for another frame | 389 | 127 | 86 |
 | That wait at most 15 s, and 400 ms instead of 60 for each pair in the last-resort interval; on a later commit | **371** | 128 | 64 |

@@ -25,12 +25,12 @@ a hypervisor withheld.
 | `heal-satellite-no-sites` | 18 | 14.5 | 14.7 | 42% | 2% | | |
 | `heal-radio`, at `84a018f`, 12 servers on 8 cores | 55 | 51.3, 54.6, **56.5** | 51.6–56.7 | 40–57% | 5–16% | | |
 
-- Servers ran on virtual machines with 8 AMD EPYC cores, [driven from several hosts](../docs/lab.md#several-hosts), at most seven a machine. The load generator and a user-space network
+- Servers ran on virtual machines with 8 AMD EPYC cores, [driven from several hosts](../docs/internals/lab.md#several-hosts), at most seven a machine. The load generator and a user-space network
   tunnel share those cores, and take one or two. The round trip is 2 ms. Machines differ in speed by up to a factor of two, and the slowest sets the heal time and the p99 latencies.
 - Both sides fill at once, at 4,000 events a second (8,000 in `heal-pair`; 2,000 for `baseline` with 150 servers). In both `heal-150` scenarios the load lasts 15 s before the cut and 20 s before the heal.
 - The satellite is a shaper between two groups of machines, with an MTU of 1,500. So the unlabelled sides of `heal-satellite-no-sites` were servers 0–74 and 75–149, which the file interleaves.
 - The baseline's satellite runs alternated with the present version's, with waits of 10 s and without the shaper in their set-up. Its other runs were on an earlier set of such machines.
-- The [checker](../docs/checker.md) ran on the first run of each scenario with 150 servers and on `federation`, and found no violation. Other runs that healed compared every room's digests on all servers.
+- The [checker](../docs/internals/checker.md) ran on the first run of each scenario with 150 servers and on `federation`, and found no violation. Other runs that healed compared every room's digests on all servers.
 
 ```mermaid
 xychart-beta
@@ -102,7 +102,7 @@ figure includes those first seconds. *Normally* includes the JVM's warm-up, and 
 
 ## The whole federation
 
-400 servers, 60,000 users, 3,000 rooms and 2,000 messages a second, on the virtual machines. [scenarios.md](../docs/scenarios.md#scale) describes the variants. Each ran once.
+400 servers, 60,000 users, 3,000 rooms and 2,000 messages a second, on the virtual machines. [scenarios.md](../docs/internals/scenarios.md#scale) describes the variants. Each ran once.
 In `federation` both sides filled at once at 4,000 events a second, and the first wait lasted 30 s.
 
 | Scenario | Commit | Target | Heal | Clients have the gap | Share of permitted bytes | Peak MiB | Set-up (limit 300) |
@@ -113,7 +113,7 @@ In `federation` both sides filled at once at 4,000 events a second, and the firs
 | `power-loss`: 40 servers, 2 s into the heal | `2c7143c` | | 12.7 | | 1.28 | 262 | 29 |
 | `headroom`: 1,000 servers, 2,000,000 a side | `d1e4872` | 60 | **Over 303** | | 3.62 | 371; median 237 | 84 |
 
-In `power-loss`, which [discards unsynced writes](../docs/lab.md#power-loss), none of 661,519 confirmed events was lost, and the 40 servers caught up in 9.4 s, or 16.3 s in the heal.
+In `power-loss`, which [discards unsynced writes](../docs/internals/lab.md#power-loss), none of 661,519 confirmed events was lost, and the 40 servers caught up in 9.4 s, or 16.3 s in the heal.
 The others missed the latency limits: p99 of confirm and delivery was 26 and 300 ms before the first loss, 33 and 2,382 ms in the 5 s after it, and 164 and 4,903 ms in the heal.
 
 **`headroom` breaks the promise of convergence within 60 s.** It has 14 servers on 8 cores and 10,000 messages a second; its fills ran at 8,000 a second and its waits lasted 20 s.
@@ -183,7 +183,7 @@ in a warm one. In a gap of 1,000,000 it takes 7.1–8.3 µs cold. Building its p
 
 ## Faults and other limits
 
-The first five rows are [simulated](../docs/simulator.md). They and the sixth are from commits shortly before `d1e4872`, the power losses from `d6c2fd8`, and the rest from `84a018f` or earlier.
+The first five rows are [simulated](../docs/internals/simulator.md). They and the sixth are from commits shortly before `d1e4872`, the power losses from `d6c2fd8`, and the rest from `84a018f` or earlier.
 
 | Case | Result | Target |
 |---|---|---|
@@ -201,7 +201,7 @@ The first five rows are [simulated](../docs/simulator.md). They and the sixth ar
 
 ## Capacity
 
-Two servers, each pinned to one core of the idle 32-core machine, at `2c7143c`: ranges of three runs of the [capacity scenarios](../docs/scenarios.md#capacity).
+Two servers, each pinned to one core of the idle 32-core machine, at `2c7143c`: ranges of three runs of the [capacity scenarios](../docs/internals/scenarios.md#capacity).
 The limits are a confirm p99 of 20 ms and a delivery p99 of 50 ms.
 
 | Load on each server | Confirm p99, ms | Delivery p99, ms |

@@ -32,7 +32,7 @@ A leave is concurrent with the user's lost events, and cancels their redactions 
 | The leave waits for | Cost |
 |---|---|
 | Every server of the federation, as before | The user looks joined for up to 7 days while any server is down, which among 400 is always |
-| Nothing | A lost redaction is canceled and its text returns ([found earlier](bug-deactivation-leave-cancels-lost-redaction.md)) |
+| Nothing | A lost redaction is canceled and its text returns ([found earlier](bugs/deactivation-leave-cancels-lost-redaction.md)) |
 | **One member server; all of them if the user may redact or invite** | Chosen. A lost event is canceled only if its sole holders joined after the backup, unknown to every other member |
 
 ## Passwords

@@ -1,7 +1,7 @@
 # The audit of the promises
 
 **Problem.** The tests were written with the code. The audit, by someone who wrote neither, listed the promises
-([docs/promises.md](../docs/promises.md)), looked for those without a test, and ran new fault combinations. All figures are single
+([docs/reference/promises.md](../docs/reference/promises.md)), looked for those without a test, and ran new fault combinations. All figures are single
 runs on a shared 32-core machine at a load average of 20 to 70.
 
 ## What found nothing
@@ -87,7 +87,7 @@ and leave rooms. The runner's slow-link bound is now for each direction.
 | 6 | P4, margin | `hostile-slow-link` | 11.5 to 51.9 s over four seeds, against 13.6 s in the first audit | Reduced: 2.9 to 41.6 s over three |
 | 7 | Memory | `many-rooms` | 268 and 274 MiB with 65,000 events | Fixed: 239 to 251 MiB |
 
-Findings 1, 2 and 7 came from going just past a limit in `docs/limits.md`. Finding 5 came from reading the times of runs that passed. My first
+Findings 1, 2 and 7 came from going just past a limit in `docs/reference/limits.md`. Finding 5 came from reading the times of runs that passed. My first
 scenario for it paused only the peers of a restarted server, and converged in 2.2 s: the fault needs connections that survive the pause.
 
 Nothing was found by: shared `/sync` chunks read by four users with different rights, filters and codings, before and after redactions and a
@@ -328,7 +328,7 @@ An *anchor* is a user who is never moderated. `--save` keeps the record; a run d
 
 | Subject | Rule now |
 |---|---|
-| Quarantine | `--quarantine-seconds 9`, the default, restarts all servers with `federation.erasure_quarantine_hours = 0.0025`, and waits 13 s after the last convergence. `C43_not_erased` then applies as before, except to a redaction that the graph shows as [contested](../docs/erasure.md#contested-redactions). With 0 the setting is unchanged: an author's own redaction must be erased, and any other erasure is `C43_erased_in_quarantine` |
+| Quarantine | `--quarantine-seconds 9`, the default, restarts all servers with `federation.erasure_quarantine_hours = 0.0025`, and waits 13 s after the last convergence. `C43_not_erased` then applies as before, except to a redaction that the graph shows as [contested](../docs/spec/erasure.md#contested-redactions). With 0 the setting is unchanged: an author's own redaction must be erased, and any other erasure is `C43_erased_in_quarantine` |
 | Power levels | The record keeps the edited user and level, and `/event` of the result. `B1_content_differs` unless the stored delta has no entry but that one, has the request's marker, and is served with that level |
 | Wipes | Every 401 is `R2_replicated_login_lost`. A write is *replicated* if no fault was active within 4 s of it. A rollback no longer excuses the loss of such an event (`B1_confirmed_event_lost`) or account data (`R2_replicated_account_data_lost`). One more room has its only anchor on a server that is rolled back |
 | Damage | The server is killed. One or two files that have a `mirror/NAME.copy` get an inverted bit, 8 KiB of zeros or a truncation at a random offset, or are deleted. `damage_one` spares the copy, and is judged as a kill. `damage_both` treats the copy alike, and is judged as a restore. Each is twice in the list of faults |
@@ -339,7 +339,7 @@ An *anchor* is a user who is never moderated. `--save` keeps the record; a run d
 | Synthetic power levels | They set the client's state. Other synthetic state events still remove their key |
 | Gap fills | `K21_gap_fill_incomplete_after_rollback` omits events of an earlier gap that the client never filled: those below the log bound in that window's `prev_batch`, unless a rollback lies between |
 | Stack traces | That of `StorageException: cannot read` is a note on a server with `damage_both` |
-| Pages before a departure | `K15_page_skips_event` follows [the range of pages](../docs/history.md#sync). It omits an event that precedes a removal of the user in the log and not in the graph, unless it lies between the user's latest join and the first event that may have ended it |
+| Pages before a departure | `K15_page_skips_event` follows [the range of pages](../docs/spec/history.md#sync). It omits an event that precedes a removal of the user in the log and not in the graph, unless it lies between the user's latest join and the first event that may have ended it |
 
 ## Findings
 

@@ -10,17 +10,17 @@ A test whose result depends on timing runs a range of inputs and stops at the fi
 | Bug | Test | Result |
 |---|---|---|
 | Bytes and live messages in a heal; the test that fec449e withdrew | `GeneratedNetworkTest.smallNetworksHealWithinTheirTargetsAndGuards` | Network 109: 1.66 times the permitted bytes, and a delivery p99 of 5.6 s, for 2 |
-| [A trickling source beside 0.5 Mbit/s](bug-trickle-delays-heal-on-thin-link.md) | `TrickleOverSlowLinkTest` | No heal in 60 s of a gap of 25 s. With a gap of 19 s: 32 to 43 s at four ranks, 58 s and over 60 s at the others |
-| [16 kbit/s](bug-narrowband-heal-misses-bound.md) | `NarrowbandTest` | 242 s, for 130. At 04a82c0, seeds 1 to 3 took over 300, 261 and 166 s |
-| [Delivery within a side just after a cut](bug-cut-stalls-delivery-within-side.md) | `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACutInEveryRoom`, `gapInAnotherRoomDoesNotDelayTheReplacementOfAParent` | 3 to 7 s in about half of the rankings, for 2.9; 3.6 s, for 2.6 |
-| [Joins on a congested link](bug-joins-wait-on-congested-link.md) | `LateDeliveryTest.joinsOverACongestedLinkGetAResponseWithinAMinute` | 19 of 79 have no response after 60 s. The last comes after 113 s, and 27 fail. Random seeds 1911 and 70984 also leave a join without a response; the test runs them last. That they have the same cause is not confirmed |
+| [A trickling source beside 0.5 Mbit/s](bugs/trickle-delays-heal-on-thin-link.md) | `TrickleOverSlowLinkTest` | No heal in 60 s of a gap of 25 s. With a gap of 19 s: 32 to 43 s at four ranks, 58 s and over 60 s at the others |
+| [16 kbit/s](bugs/narrowband-heal-misses-bound.md) | `NarrowbandTest` | 242 s, for 130. At 04a82c0, seeds 1 to 3 took over 300, 261 and 166 s |
+| [Delivery within a side just after a cut](bugs/cut-stalls-delivery-within-side.md) | `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACutInEveryRoom`, `gapInAnotherRoomDoesNotDelayTheReplacementOfAParent` | 3 to 7 s in about half of the rankings, for 2.9; 3.6 s, for 2.6 |
+| [Joins on a congested link](bugs/joins-wait-on-congested-link.md) | `LateDeliveryTest.joinsOverACongestedLinkGetAResponseWithinAMinute` | 19 of 79 have no response after 60 s. The last comes after 113 s, and 27 fail. Random seeds 1911 and 70984 also leave a join without a response; the test runs them last. That they have the same cause is not confirmed |
 
 ## Cost of hostile input
 
 | Bug | Test | Result |
 |---|---|---|
-| [Many old parents](bug-old-parents-stall-import.md) | `OldParentsTest.costOfAnOldParentDoesNotGrowWithTheRoom` | Each parent reads 0.3 kB from the store among 16,384 events, and 4.7 kB among 262,144, for 4 |
-| [A costly pack](bug-costly-pack-blocks-sends.md) | `CostlyPackTest.everyStateEventWaitsForAtMostASecondOfResolution` | The second state event waits for the whole pack |
+| [Many old parents](bugs/old-parents-stall-import.md) | `OldParentsTest.costOfAnOldParentDoesNotGrowWithTheRoom` | Each parent reads 0.3 kB from the store among 16,384 events, and 4.7 kB among 262,144, for 4 |
+| [A costly pack](bugs/costly-pack-blocks-sends.md) | `CostlyPackTest.everyStateEventWaitsForAtMostASecondOfResolution` | The second state event waits for the whole pack |
 
 ## Wrong answers and security
 

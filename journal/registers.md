@@ -6,7 +6,7 @@ In the ranked replay all levels are one document. Of two concurrent edits one is
 merge bugs. The replay also ran again for each frontier, so `moderated-gap` took 88 to 178 s to heal, and `moderated-stages` did not heal in 70 s.
 
 A prototype with one register for each entry fixed most of the bugs. But it kept two bit sets for each event, resolved everything at each merge, and had two regressions.
-[docs/registers.md](../docs/registers.md) has the rules that replaced it.
+[docs/spec/registers.md](../docs/spec/registers.md) has the rules that replaced it.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The ranked replay, and why it is a room version
 
-[Repairs](../docs/resolution.md#repairs) restore a lost ban, but not what its target did meanwhile, and they need the ban's server. The [ranked replay](../docs/resolution.md#ranked-replay) removes the cause in new rooms.
+[Repairs](../docs/spec/resolution.md#repairs) restore a lost ban, but not what its target did meanwhile, and they need the ban's server. The [ranked replay](../docs/spec/resolution.md#ranked-replay) removes the cause in new rooms.
 
 ## Attempts
 
@@ -64,7 +64,7 @@ A dependent change of a user above the revocation's rank may stay. Three were ad
 - A ban does not count as lost if a live unban follows it and a concurrent kick then wins the key.
 
 The tester of the replay found all three wider than their reasons. They were narrowed as above after the counts of this file were taken.
-A fourth came with the fix of [lost promotions](bug-lost-promotion-keeps-power-on-forks.md): the revocation needs power levels that lost their key, and the winning ones forbid it. Version 12 has none of the four.
+A fourth came with the fix of [lost promotions](bugs/lost-promotion-keeps-power-on-forks.md): the revocation needs power levels that lost their key, and the winning ones forbid it. Version 12 has none of the four.
 
 | Exemption | Why it stays |
 |---|---|
@@ -83,7 +83,7 @@ The tester found 22 failing seeds among the first 60,000.
 | 15620 | A moderator kicked an administrator under that user's lost self-demotion | The kick is canceled |
 | 8294, 46093 | The property took a join for dependent on an unban, although the ban was canceled too | The property is corrected |
 | 10333, 48293 | An equal user concurrently promoted the target to the demoter's level, and that promotion won. A demotion binds only lower users | Open by design |
-| Nine with a banned user's forks | Not read singly. They pass with the fixes of the [stepwise heal](bug-stepwise-heal-drops-live-ban.md) and of lost levels | Fixed |
+| Nine with a banned user's forks | Not read singly. They pass with the fixes of the [stepwise heal](bugs/stepwise-heal-drops-live-ban.md) and of lost levels | Fixed |
 | 33065, 40816, 43615 | The fork makes the replay decide an old conflict again: a change that all inputs held is no longer protected, or a rank is lowered only inside the region | Open. No event of the banned user stays |
 
 On 100,000 seeds that were not used for the rules (from 2,000,000), 9 lose a ban, 2 a kick, 7 keep a change of the target and 4 a dependent one. A banned user's forks change the state in 6, against 33 before.

@@ -23,7 +23,7 @@ The sweep scans all of `MEDIA_CITATIONS`, `DECLINE_EVENTS` and `TRANSACTIONS`, w
 
 ## When to delete
 
-The rules are in [docs/invites.md](../docs/invites.md#copies-without-a-join). Deleting at every failure would keep a large room from ever crossing a link that fails often, so a retryable failure keeps the copy for 6 hours. That figure is a judgment, not a measurement.
+The rules are in [docs/spec/invites.md](../docs/spec/invites.md#copies-without-a-join). Deleting at every failure would keep a large room from ever crossing a link that fails often, so a retryable failure keeps the copy for 6 hours. That figure is a judgment, not a measurement.
 
 Staging every unmarked room of an old bundle would avoid the import. But a member's bundle of that release can carry an invite only as an event of the room, and a recovering server needs its own events.
 So a room is staged only if its writer has reported a pending invite, or the bundle carries one, and, after a loss, its heads name no missing event that may be this server's. Any other is imported and then judged.

@@ -11,7 +11,7 @@ the first page of each paged array, which was never evicted while it was short, 
 | One run each | Before | After |
 |---|---|---|
 | 1,000 rooms with 240 texts of 1,950 bytes | The server exits | 223 MiB, with 16 MiB for tails |
-| 3,000 rooms with 20 messages and an initial `/sync`; creator, joiner ([method](bug-rooms-exceed-memory.md)) | 301, 260 MiB | 276, 273 with 16 MiB for tails; 265, 260 with 4 MiB, which was chosen |
+| 3,000 rooms with 20 messages and an initial `/sync`; creator, joiner ([method](bugs/rooms-exceed-memory.md)) | 301, 260 MiB | 276, 273 with 16 MiB for tails; 265, 260 with 4 MiB, which was chosen |
 
 **Not reached: 256 MiB in 3,000 rooms.** A small room still takes about 30 kB, spread over more than 60 classes, of which none has over 3 kB. Only unloading whole rooms can remove that, and the views, the links and `/sync` all hold references to a room.
 The cost of the smaller cache for a server with thousands of busy rooms was not measured.

@@ -7,7 +7,7 @@ Everything outside shared rooms had one copy and no history. With 150 users on r
 A restore guessed the order of two stores from run lists, sequence numbers and counts of logins, and each fix left a rarer case.
 
 The same check now keeps every password, login and direct room, and revives nothing: without a backup, with one, and with one of two replicas down.
-[docs/server-log.md](../docs/server-log.md) describes the result.
+[docs/reference/server-log.md](../docs/reference/server-log.md) describes the result.
 
 ## Options
 

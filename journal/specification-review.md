@@ -17,12 +17,12 @@ of resolution v2.1, and the five rules of history visibility. **No verdict or re
 The two shortcuts in `StateResolver` were checked by argument: every event between two conflicted events is in the auth difference or
 reaches a conflicted event that is in every chain, and so no auth path leaves the full conflicted set.
 
-Three differences were missing from docs/permissions.md and are now listed: the narrower grammar of server names,
+Three differences were missing from docs/spec/permissions.md and are now listed: the narrower grammar of server names,
 `third_party_invite.signed` in a redaction, and server ACLs.
 
 ## Client API
 
-Every endpoint of docs/client-api.md was read against its OpenAPI file. 125 distinct live responses, with a 200 from each of 66
+Every endpoint of docs/reference/client-api.md was read against its OpenAPI file. 125 distinct live responses, with a 200 from each of 66
 operations, were validated against the schemas. Two mismatches remain on purpose: `display_name: null` in `/joined_members`, which
 matrix-nio needs, and `?format=event`, where every event matches both branches of the schema's `oneOf`.
 
@@ -112,7 +112,7 @@ measurement above gives about 300 bytes a reply, so that limit holds to within a
 
 - A compression context takes 1.7 MiB of native memory and has no finalizer. Each reload after a failure starts a new event loop thread,
   and leaked one. A `Cleaner` now closes it; no test covers that.
-- The decoder accepted several frames and skippable frames, where docs/protocol.md has one frame (`CompressionTest`). The lab's
+- The decoder accepted several frames and skippable frames, where docs/spec/protocol.md has one frame (`CompressionTest`). The lab's
   compression bomb was several frames, so this fix broke `ForgeTest` on the main branch until the bomb became one frame.
 - **Wrong guess:** that it also accepts the legacy formats. This build refused a version 0.7 frame.
 - The provider resets its buffer after a failed verification, and reports a bad signature as `false` or `SignatureException`.
@@ -155,5 +155,5 @@ such a block would have left the first row, and charging for the time would have
 | Smaller arena blocks keep the sync before a new log file | A memtable is now replaced at no less than 98% of its limit, so the sync from 75% still precedes it |
 | `fastDigest(digest, buffer, offset, length)` | It writes 32 bytes at index 0 and trusts its arguments. `Sha256` checks both arrays |
 | `schedstat` starts with run and wait time in nanoseconds | Yes. The file needs `CONFIG_SCHED_INFO`, and some kernels print zeros. Either way the interval stays 0 |
-| Selecting Reno and then BBR restarts BBR | Yes. **Left:** selecting the algorithm in use skips the permission check. If a socket has BBR from a route or the default although `tcp_allowed_congestion_control` excludes it, it stays on Reno. The setting of docs/operations.md permits BBR |
+| Selecting Reno and then BBR restarts BBR | Yes. **Left:** selecting the algorithm in use skips the permission check. If a socket has BBR from a route or the default although `tcp_allowed_congestion_control` excludes it, it stays on Reno. The setting of docs/reference/operations.md permits BBR |
 | `-XX:-UseCodeCacheFlushing`, `SweeperThreshold=100` | No collection for the code cache until it is 90% full. A full one ends compilation for good; `jvm.options` puts its use at a quarter |

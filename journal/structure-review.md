@@ -24,11 +24,11 @@ written differently each time.
 | Repeated | Three methods that throw for a broken rule | `MalformedDataException.requireRule` |
 | Repeated | The HTTP server had its own copy of binding a socket | `Sockets.listen`. The accept backlog is now the kernel's limit instead of 4,096 |
 | Repeated | A second Zipf sampler, search for a user's first join, and reader of a state event's content | One of each |
-| Repeated | The limits of clients were in two documents | Only in docs/limits.md |
+| Repeated | The limits of clients were in two documents | Only in docs/reference/limits.md |
 | Dead | A map of invites that each room maintained and nothing read; `HttpServer.close`; two fields in the lab | Removed |
 | Names | About 150 methods that were a bare verb or noun; `_MS` beside `_MILLIS`; two spellings; a few metaphors | Renamed |
 | Names | The demo, the web tests and the operations page had personal names | Roles, such as `logistics` |
-| Documents | The path of a message lacked three of its classes | docs/architecture.md has nine steps, each with its module and class |
+| Documents | The path of a message lacked three of its classes | docs/internals/architecture.md has nine steps, each with its module and class |
 
 Most of the renaming is one commit after 9548437, made from the compiler's symbol tables. The opcodes and loaded constants of the
 compiled classes are the same before and after it (two renamed nested types were not compared), so measurements of that commit
@@ -70,7 +70,7 @@ member of the product lacked a caller by name. Seeds 0 to 200 take 1,688,602 ste
 | Repeated | `IngestBenchmark` had its own way to stop an event loop | `Sockets.stopEventLoop` |
 | Test | `PollIntervalTest` would never have ended on a kernel without scheduling statistics, since its wait ignored the timeout's interrupt | It is skipped there, and the wait can be interrupted |
 | Names | `readDescending`, `openRow`, `probedLength`, `guardsGap`, `cheap`; a few metaphors in comments | Renamed or reworded |
-| Documents | docs/limits.md lacked the idle timeout of 40 s | Added |
+| Documents | docs/reference/limits.md lacked the idle timeout of 40 s | Added |
 
 In a fresh clone, a user without root ran the demo (60 s with the build), the three servers of the operations page, `backup`, `verify` and
 `restore` without a fault. That user had a copy of the Maven cache, and the backup held an account but no room.

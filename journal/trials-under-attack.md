@@ -55,7 +55,7 @@ Other links are now tried only while the import waits for the network, and a tri
 
 A top server that withholds takes one copy across the link before the next server takes another, and without traffic before the heal nothing shows it.
 
-Of 1,000 unseen networks at a070f24, 42 missed the target and 9 broke P4. I traced three. [20605](bug-request-floods-fill-thin-link.md) and [20655](bug-searches-and-trials-fill-thin-link.md) were fixed later, and had further causes.
+Of 1,000 unseen networks at a070f24, 42 missed the target and 9 broke P4. I traced three. [20605](bugs/request-floods-fill-thin-link.md) and [20655](bugs/searches-and-trials-fill-thin-link.md) were fixed later, and had further causes.
 
 | Seed | Cause | Tried |
 |---|---|---|

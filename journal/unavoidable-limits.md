@@ -35,7 +35,7 @@ A rule that seals the second within an hour therefore voids the rest of the firs
 
 So two promises conflict, and Weft keeps the messages: it seals after a million events, and a moderator can seal at once. `HonestSealFaultTest.backlogThatTakesOverAnHourVoidsNothing` is the first run, and
 `AutoSealTest.sealsAServerThatImitatesABacklogWithinAnHour`, which is expected to fail, is the second. That the latter never takes the change is no evidence, because an honest server with a full disk does not either.
-This does not cover arrivals that no backlog has, such as small packs or [short connections](bug-short-connections-avoid-seal.md).
+This does not cover arrivals that no backlog has, such as small packs or [short connections](bugs/short-connections-avoid-seal.md).
 
 ## A seal in 80 s for a server that withholds its pongs
 
@@ -65,7 +65,7 @@ This covers only a client that keeps its events across a limited timeline, until
 ## A repair within a slow backlog
 
 A merge has dropped a ban, and a peer is delivering a backlog slowly. In one run the peer is honest, and the backlog ends with an unban. In the other it is the banned user's server, which trickles events to keep that user's rights.
-The bytes are the same until the end. A repair within a bounded time in the second run precedes the unban in the first. Weft repairs after 20 s, and [restores a concurrent lift](../docs/resolution.md#repairs) when it arrives.
+The bytes are the same until the end. A repair within a bounded time in the second run precedes the unban in the first. Weft repairs after 20 s, and [restores a concurrent lift](../docs/spec/resolution.md#repairs) when it arrives.
 `RevocationRepairTest.waitsWhileASlowBacklogArrives`, which is expected to fail, shows the wait. This does not cover a large catch-up at full speed, for which a repair waits.
 
 ## An origin erased before any news of the demotion could reach it
@@ -74,7 +74,7 @@ A moderator redacts on the origin's side of a split. In one run the other side d
 messages in both until the heal. If it erases in bounded time in the second run, it does so in the first, and erased text cannot return. If it waits for all
 servers that could demote, one dead server keeps every redacted text on all disks.
 
-So this is a conflict between two promises, and Weft keeps the one of erasure. It does not cover an origin that holds the demotion ([bug-origin-erases-despite-known-demotion.md](bug-origin-erases-despite-known-demotion.md)).
+So this is a conflict between two promises, and Weft keeps the one of erasure. It does not cover an origin that holds the demotion ([bugs/origin-erases-despite-known-demotion.md](bugs/origin-erases-despite-known-demotion.md)).
 
 The [quarantine](erasure-quarantine.md) moves the limit to splits of over seven days: `ContestedErasureTest.demotionAfterASplitLongerThanTheQuarantinePreventsErasure`.
 
@@ -141,9 +141,9 @@ A seal is the revocation that all servers order alike. This does not cover the k
 A server that is not in a room can check an invite only against the room's history. If a cut follows the invite's delivery, it sees the same from a member and from a stranger who knows the room's ID.
 `/sync` has one invite for each room. Showing the first lets the stranger precede the true one, and showing the last lets them follow it. Both are stored, and a join asks each inviting server, so the true invite still admits.
 
-This does not cover a server that reaches a member: an invitee's server [may read the history](../docs/protocol.md#rights), and could check both invites against it.
+This does not cover a server that reaches a member: an invitee's server [may read the history](../docs/spec/protocol.md#rights), and could check both invites against it.
 So `UntrustedClaimTest.serverOutsideARoomCannotReplaceAnInviteToIt` is an ordinary bug.
 
 ## Copies on hostile servers and on clients
 
-Whoever has received a text can keep it, and can answer every query as one who has erased it. An honest server that has left the room [is told](bug-departed-server-keeps-erased-text.md), and where it is not, that is a bug.
+Whoever has received a text can keep it, and can answer every query as one who has erased it. An honest server that has left the room [is told](bugs/departed-server-keeps-erased-text.md), and where it is not, that is a bug.

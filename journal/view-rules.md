@@ -35,7 +35,7 @@ lie within a few hundred rows of the ban, so a resumable scan of at most 8,192 r
   never sent, because only rendering the redaction marked it as suppressed. Rendering its target now does too. The same change made each seal's search independent of other seals.
   All 1,500 seeds then passed.
 - 12 of 40 seeds left a client that had been removed and had joined again with a state key that resolution had since dropped. A window does not list removed keys,
-  because the server does not know what such a client holds. The specification in `docs/history.md` now says that a window's state replaces the client's, and the test
+  because the server does not know what such a client holds. The specification in `docs/spec/history.md` now says that a window's state replaces the client's, and the test
   client does that. A real client that merges instead keeps the stale key.
 
 Reading the code found a third: pages for a kicked user skipped the events concurrent with the kick, which left a silent gap if the user joined again before catching up.

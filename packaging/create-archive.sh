@@ -23,7 +23,8 @@ if [[ $architecture == "$(uname -m)" ]]; then
 else
   scripts/build.sh "$architecture" "$release"
 fi
-cp -R LICENSE docs scenarios packaging/{install.sh,initial-window.sh,*.service} "$release"
+cp -R LICENSE README.md CHANGELOG.md scenarios packaging/{install.sh,initial-window.sh,*.service} "$release"
+tar --create --exclude=node_modules --exclude='package*.json' docs | tar --extract --directory "$release"
 if [[ -n $runtime ]]; then
   if ! grep -qs "^OS_ARCH=\"$architecture\"" "$runtime/release"; then
     echo "create-archive.sh: $runtime is not a Java runtime for $architecture" >&2

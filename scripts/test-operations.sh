@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: test-operations.sh [ARCHIVE]. Unpacks a release archive outside the checkout, runs the shell block of its
-# docs/operations.md as written, chats between the three servers, tries HTTPS and a restore, and runs the demo.
+# docs/reference/operations.md as written, chats between the three servers, tries HTTPS and a restore, and runs the demo.
 set -euo pipefail
 # The page uses fixed ports. Root can keep them apart from other runs on this machine.
 if ((EUID == 0)) && [[ -z ${WEFT_UNSHARED-} ]]; then
@@ -21,7 +21,7 @@ PATH=$directory:$PATH
 weft prepare --help | grep --quiet '^Usage: weft prepare'
 weft prepare
 # shellcheck disable=SC2016 # The backquotes are Markdown.
-eval "$(sed -n '/^```sh$/,/^```$/{/^```/!p}' ../docs/operations.md)"
+eval "$(sed -n '/^```sh$/,/^```$/{/^```/!p}' ../docs/reference/operations.md)"
 
 declare -A urls=([north]=http://127.0.0.1:18008 [south]=http://127.0.0.1:18018 [east]=http://127.0.0.1:18028) tokens
 call_site() {

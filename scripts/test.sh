@@ -33,7 +33,7 @@ find_skip_reason() {
     operations) find_missing_programs curl jq openssl ;;
     shell) find_missing_programs shellcheck ;;
     rebuild) if ((EUID == 0)); then find_missing_programs strace mkfs.ext4; else echo "mounts need root"; fi ;;
-    checker) find_node_problem ;;
+    checker | docs) find_node_problem ;;
     *) ((EUID == 0)) || echo "network namespaces need root" ;;
   esac
 }

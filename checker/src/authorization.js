@@ -1,4 +1,4 @@
-// The authorization rules of docs/permissions.md. Comments give the rule numbers.
+// The authorization rules of docs/spec/permissions.md. Comments give the rule numbers.
 import { isObject } from "./content.js";
 import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, SEAL, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName, isServerName, isUserId } from "./identifiers.js";
@@ -179,7 +179,7 @@ export class AuthorizationRules {
     );
   }
 
-  /** Rule 10 of docs/registers.md. @param {Candidate} event @param {number} senderLevel @param {Content} levels */
+  /** Rule 10 of docs/spec/registers.md. @param {Candidate} event @param {number} senderLevel @param {Content} levels */
   #authorizeDelta({ sender, content }, senderLevel, levels) {
     if (SECTIONS.some((section) => content[section] !== undefined && !isObject(content[section]))) return false;
     if (listEntries(content).some(({ level }) => level !== null && !Number.isSafeInteger(level))) return false;

@@ -1,4 +1,4 @@
-// The causal replay of docs/resolution.md.
+// The causal replay of docs/spec/resolution.md.
 import { JOIN_RULES, MEMBER, POWER_LEVELS } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";
 import { sortByMainline } from "./mainline.js";

@@ -1,4 +1,4 @@
-// Certificates as docs/identity.md defines them.
+// Certificates as docs/spec/identity.md defines them.
 import { verify, X509Certificate } from "node:crypto";
 import { isServerName } from "./identifiers.js";
 import { ExportError } from "./report.js";

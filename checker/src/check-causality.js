@@ -5,7 +5,7 @@ import { formatId } from "./identifiers.js";
 /** @typedef {import("./state.js").StateEvent} StateEvent */
 
 /**
- * Returns the uncontested events (docs/resolution.md) that depend on no reset, and whose key the state of `frontier`
+ * Returns the uncontested events (docs/spec/resolution.md) that depend on no reset, and whose key the state of `frontier`
  * maps neither to them nor to a descendant.
  * @param {import("./state-graph.js").StateGraph} graph @param {import("./state-graph.js").Frontier} frontier
  */

@@ -1,4 +1,4 @@
-// An honest origin confirms an erasure only for a redaction that no revocation which it holds contests (docs/erasure.md).
+// An honest origin confirms an erasure only for a redaction that no revocation which it holds contests (docs/spec/erasure.md).
 import { appendToList } from "./collections.js";
 import { formatId } from "./identifiers.js";
 import { includesEvent } from "./state-graph.js";

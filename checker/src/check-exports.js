@@ -1,4 +1,4 @@
-// Verifies the exports of docs/admin-api.md and builds each room's event graph from them.
+// Verifies the exports of docs/reference/admin-api.md and builds each room's event graph from them.
 import { existsSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { CertificateStore } from "./certificates.js";

@@ -1,4 +1,4 @@
-// A ban, kick, demotion or seal holds after a heal, and servers repair only what docs/resolution.md allows.
+// A ban, kick, demotion or seal holds after a heal, and servers repair only what docs/spec/resolution.md allows.
 import { isDeepStrictEqual } from "node:util";
 import { appendToList } from "./collections.js";
 import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";

@@ -29,7 +29,7 @@ import { overlapsAny } from "./run.js";
 /** @typedef {{event: RoomEvent, sentMs: number, completedMs: number}} Confirmation */
 
 const CATCHING_UP_ERROR = /status 503: .*"ORG\.DUNMORE\.WEFT_CATCHING_UP"/;
-// The limits of docs/recovery.md.
+// The limits of docs/reference/recovery.md.
 const RECOVERY_WAIT_MS = 60_000;
 const RECOVERY_WAIT_MS_PER_ROOM = 200;
 const UNCOMPARED_SERVER_TIMEOUT_MS = 7 * 24 * 3_600_000;
@@ -40,7 +40,7 @@ function matchesSend(send, event) {
   return (send.state_key ?? null) === event.stateKey && isSentContent(event, send.content);
 }
 
-/** Whether the event is an automatic seal, or its lift, as docs/history.md allows. @param {RoomEvent} event */
+/** Whether the event is an automatic seal, or its lift, as docs/spec/history.md allows. @param {RoomEvent} event */
 function isAutomaticSeal({ room, type, stateKey, sender, isAccepted, frontierAfter }) {
   if (type !== SEAL || !isAccepted || !stateKey?.startsWith("user:")) return false;
   const [seal] = frontierAfter.events;

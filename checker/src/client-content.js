@@ -1,4 +1,4 @@
-// Compares the content that clients send and see with stored content, by "The form of an event" in docs/history.md.
+// Compares the content that clients send and see with stored content, by "The form of an event" in docs/spec/history.md.
 import { isDeepStrictEqual } from "node:util";
 import { isObject, parseValidContent } from "./content.js";
 import { PROPERTIES_AFTER_REDACTION } from "./erasure.js";

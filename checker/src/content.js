@@ -1,4 +1,4 @@
-// "Valid content" of docs/permissions.md.
+// "Valid content" of docs/spec/permissions.md.
 
 /** @typedef {Record<string, any>} Content */
 

@@ -1,4 +1,4 @@
-// Remnants, proofs and erasure events, as docs/erasure.md defines them.
+// Remnants, proofs and erasure events, as docs/spec/erasure.md defines them.
 import { verify } from "node:crypto";
 import { appendToList } from "./collections.js";
 import { parseValidContent } from "./content.js";

@@ -1,4 +1,4 @@
-// The canonical event encoding of docs/protocol.md.
+// The canonical event encoding of docs/spec/protocol.md.
 import { isUtf8 } from "node:buffer";
 import { parseValidContent } from "./content.js";
 import { hasRemnant } from "./erasure.js";

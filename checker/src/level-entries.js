@@ -1,4 +1,4 @@
-// The entries of power levels, as "Power levels are deltas" and "Acceptance" in docs/registers.md define them.
+// The entries of power levels, as "Power levels are deltas" and "Acceptance" in docs/spec/registers.md define them.
 
 /** @typedef {import("./content.js").Content} Content */
 /**

@@ -1,4 +1,4 @@
-// The mainline order of docs/resolution.md.
+// The mainline order of docs/spec/resolution.md.
 import { compareEvents } from "./identifiers.js";
 
 /** @typedef {import("./state.js").StateEvent} StateEvent */

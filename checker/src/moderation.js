@@ -1,4 +1,4 @@
-// Seals, redactions and ban labels, as docs/history.md defines them.
+// Seals, redactions and ban labels, as docs/spec/history.md defines them.
 import { getContent } from "./client-content.js";
 import { appendToList } from "./collections.js";
 import { computeErasureNoticeId } from "./decode-renderings.js";

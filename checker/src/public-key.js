@@ -1,4 +1,4 @@
-// The Ed25519 verification rule of docs/identity.md. OpenSSL performs steps 1 and 4 to 6.
+// The Ed25519 verification rule of docs/spec/identity.md. OpenSSL performs steps 1 and 4 to 6.
 import { createPublicKey } from "node:crypto";
 
 const FIELD_PRIME = 2n ** 255n - 19n;

@@ -1,4 +1,4 @@
-// The ranked replay of docs/resolution.md, written from that text alone.
+// The ranked replay of docs/spec/resolution.md, written from that text alone.
 import { getEntry } from "./level-entries.js";
 import { appendToList } from "./collections.js";
 import { JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";

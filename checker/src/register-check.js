@@ -1,4 +1,4 @@
-// "Reading" and "The check" of docs/registers.md, and its rule for redactions.
+// "Reading" and "The check" of docs/spec/registers.md, and its rule for redactions.
 import { CREATE, JOIN_RULES, POWER_LEVELS, REDACTION, THIRD_PARTY_INVITE } from "./event-types.js";
 import { getServerName } from "./identifiers.js";
 import { mayChangeTarget, PROPERTY_DEFAULTS } from "./level-entries.js";

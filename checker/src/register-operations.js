@@ -1,4 +1,4 @@
-// "Operations" of docs/registers.md.
+// "Operations" of docs/spec/registers.md.
 import { CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, SEAL } from "./event-types.js";
 import { isUserLevel, listChangedEntries } from "./level-entries.js";
 import { getValue } from "./persistent-array.js";

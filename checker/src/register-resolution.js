@@ -1,4 +1,4 @@
-// "Resolution" and "The state" of docs/registers.md.
+// "Resolution" and "The state" of docs/spec/registers.md.
 import { MEMBER } from "./event-types.js";
 import { addBits, getValue, intersectBits, listBits, setValues } from "./persistent-array.js";
 import { checkOperation, createReader, outranksInheritedLevel } from "./register-check.js";

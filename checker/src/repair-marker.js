@@ -1,4 +1,4 @@
-// The whitespace in the remnant that marks a repair (docs/resolution.md).
+// The whitespace in the remnant that marks a repair (docs/spec/resolution.md).
 import { computeRemnant } from "./erasure.js";
 
 /**

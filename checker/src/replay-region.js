@@ -1,4 +1,4 @@
-// The region of the ranked replay in docs/resolution.md.
+// The region of the ranked replay in docs/spec/resolution.md.
 import { addBits, hasBit, intersectBits, listBits, uniteBits } from "./persistent-array.js";
 
 /** @typedef {import("./state.js").StateEvent} StateEvent */

@@ -1,6 +1,6 @@
 const MAX_LISTED_VIOLATIONS_PER_CHECK = 10;
 
-/** The promise of docs/promises.md that each check tests. docs/checker.md describes the checks. */
+/** The promise of docs/reference/promises.md that each check tests. docs/internals/checker.md describes the checks. */
 const PROMISES = Object.freeze({
   record: "-",
   certificate: "P5",

@@ -1,4 +1,4 @@
-// The restrictions of the ranked replay in docs/resolution.md: what an event needs, and what power levels change.
+// The restrictions of the ranked replay in docs/spec/resolution.md: what an event needs, and what power levels change.
 import { isDeepStrictEqual } from "node:util";
 import { getEntry } from "./level-entries.js";
 import { appendToList } from "./collections.js";

@@ -1,4 +1,4 @@
-// Revocations and their order relative to redactions, as docs/history.md defines them.
+// Revocations and their order relative to redactions, as docs/spec/history.md defines them.
 import { appendToList } from "./collections.js";
 import { MEMBER, POWER_LEVELS } from "./event-types.js";
 import { addBits, hasBit, uniteBits } from "./persistent-array.js";

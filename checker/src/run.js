@@ -1,4 +1,4 @@
-// run.json of docs/run-record.md, and the fault schedule that its steps imply.
+// run.json of docs/internals/run-record.md, and the fault schedule that its steps imply.
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { getServerName } from "./identifiers.js";

@@ -1,4 +1,4 @@
-// The power levels event that clients get in a room of the register version (docs/power-levels.md).
+// The power levels event that clients get in a room of the register version (docs/reference/power-levels.md).
 import { isDeepStrictEqual } from "node:util";
 import { SYNTHETIC } from "./decode-renderings.js";
 import { POWER_LEVELS } from "./event-types.js";

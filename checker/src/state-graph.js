@@ -1,4 +1,4 @@
-// State frontiers and verdicts, as docs/permissions.md defines them.
+// State frontiers and verdicts, as docs/spec/permissions.md defines them.
 import { AuthorizationRules, authorizeRoot } from "./authorization.js";
 import { CausalReplay } from "./causal-replay.js";
 import { parseValidContent } from "./content.js";

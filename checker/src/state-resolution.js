@@ -1,4 +1,4 @@
-// State resolution as docs/resolution.md defines it.
+// State resolution as docs/spec/resolution.md defines it.
 import { CausalReplay } from "./causal-replay.js";
 import { POWER_LEVELS } from "./event-types.js";
 import { compareEvents } from "./identifiers.js";

@@ -1,4 +1,4 @@
-// A literal, slow transcription of the frontier and legacy resolution definitions in docs/resolution.md.
+// A literal, slow transcription of the frontier and legacy resolution definitions in docs/spec/resolution.md.
 // A state is a Map from key to event. It shares only the authorization rules with the checker.
 const POWER_LEVELS_KEY = "m.room.power_levels|";
 

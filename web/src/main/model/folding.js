@@ -16,7 +16,7 @@ const ETHIOPIC_ROW_VARIANTS = new Map([
 ]);
 
 /**
- * Returns a predicate that holds for a name that contains each word of `query`, in any spelling that docs/search.md treats as equal.
+ * Returns a predicate that holds for a name that contains each word of `query`, in any spelling that docs/reference/search.md treats as equal.
  * @param {string} query
  * @returns {(name: string) => boolean}
  */

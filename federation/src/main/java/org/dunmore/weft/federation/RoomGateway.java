@@ -137,7 +137,7 @@ public interface RoomGateway {
 
     /** An invite that was written at the wall-clock time {@code timestamp} and has not reached {@code userId}. */
     record UndeliveredInvite(String userId, Cause cause, long timestamp) {
-        /** The client API shows these names in lower case, and docs/client-api.md defines them. */
+        /** The client API shows these names in lower case, and docs/reference/client-api.md defines them. */
         public enum Cause {
             SENDING,
             UNREACHABLE,

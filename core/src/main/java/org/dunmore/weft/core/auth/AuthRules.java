@@ -4,7 +4,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The authorization rules that depend on state (docs/permissions.md). Methods return null or the broken rule. The
+ * The authorization rules that depend on state (docs/spec/permissions.md). Methods return null or the broken rule. The
  * messages are constants because state resolution replays the rules and discards them.
  */
 public final class AuthRules {

@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code room_version} of a room's root, which selects the state resolution (docs/resolution.md). */
+/** The {@code room_version} of a room's root, which selects the state resolution (docs/spec/resolution.md). */
 public enum RoomVersion {
     /** The legacy or the causal replay, by event format. */
     MATRIX_12("12"),
     /** The ranked replay. The authorization rules are those of {@link #MATRIX_12}. */
     WEFT_1("org.dunmore.weft.1"),
-    /** Each level, threshold and membership is its own register (docs/registers.md). */
+    /** Each level, threshold and membership is its own register (docs/spec/registers.md). */
     WEFT_2("org.dunmore.weft.2");
 
     private final String identifier;

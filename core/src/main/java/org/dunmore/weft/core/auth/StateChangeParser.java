@@ -14,7 +14,7 @@ import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Parses state events and applies the rules whose outcome no resolution can change (docs/permissions.md). Methods throw
+ * Parses state events and applies the rules whose outcome no resolution can change (docs/spec/permissions.md). Methods throw
  * {@link MalformedDataException} with the broken rule as the message.
  */
 public final class StateChangeParser {

@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The definition of valid event content (docs/permissions.md), and the shared JSON mapper. */
+/** The definition of valid event content (docs/spec/permissions.md), and the shared JSON mapper. */
 public final class Json {
     /** The greatest nesting depth of objects and arrays. The content object has depth 1. */
     public static final int MAX_DEPTH = 64;

@@ -25,7 +25,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** The one signature verification rule, specified in docs/identity.md. Thread-safe. */
+/** The one signature verification rule, specified in docs/spec/identity.md. Thread-safe. */
 public final class Ed25519 {
     public static final int SIGNATURE_BYTES = 64;
 

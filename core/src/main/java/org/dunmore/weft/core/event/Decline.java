@@ -15,7 +15,7 @@ import org.dunmore.weft.core.crypto.TrustRoot;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The statement of an invitee's server that its user has declined the invite {@code inviteId} (docs/invites.md). */
+/** The statement of an invitee's server that its user has declined the invite {@code inviteId} (docs/spec/invites.md). */
 public record Decline(EventId inviteId, byte[] signature, byte[] certificate) {
     private static final byte[] SIGNATURE_CONTEXT = "weft decline v1\0".getBytes(UTF_8);
 

@@ -12,7 +12,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.TrustRoot;
 
 /**
- * An origin's consent to the erasure of one of its events (docs/erasure.md).
+ * An origin's consent to the erasure of one of its events (docs/spec/erasure.md).
  *
  * @param certificate empty if the event's own key made {@code signature}; otherwise that of a later key of its server
  */

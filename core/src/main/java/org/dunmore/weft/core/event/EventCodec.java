@@ -10,7 +10,7 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 
-/** The canonical encoding of events and its well-formedness rules (docs/protocol.md). Not thread-safe. */
+/** The canonical encoding of events and its well-formedness rules (docs/spec/protocol.md). Not thread-safe. */
 public final class EventCodec {
     private static final byte[] SIGNATURE_CONTEXT = "weft event v1\0".getBytes(UTF_8);
     private static final byte[] DEFAULT_TYPE = EventTypes.MESSAGE.getBytes(UTF_8);

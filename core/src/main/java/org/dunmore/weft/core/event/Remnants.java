@@ -9,7 +9,7 @@ import org.dunmore.weft.core.codec.Json;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The part of an event's content that erasure keeps (docs/erasure.md). Authorization and the view rules must give the
+ * The part of an event's content that erasure keeps (docs/spec/erasure.md). Authorization and the view rules must give the
  * same result for a remnant as for its content. Event IDs cover remnants, so a change here needs a new event format.
  */
 public final class Remnants {

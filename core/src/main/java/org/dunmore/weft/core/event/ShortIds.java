@@ -6,7 +6,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 
 /**
- * A short ID names an event to a reader that only looks it up (docs/protocol.md#short-ids). It has the length of an ID, but
+ * A short ID names an event to a reader that only looks it up (docs/spec/protocol.md#short-ids). It has the length of an ID, but
  * those with one salt differ in only nine bytes. A <em>reference</em> is an ID or a short ID.
  */
 public final class ShortIds {

@@ -13,7 +13,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 
 /**
- * The erasures without a proof that this server's operator accepts from peers (docs/erasure.md).
+ * The erasures without a proof that this server's operator accepts from peers (docs/spec/erasure.md).
  *
  * <p>A code is the event's ID. If the ID does not cover the event's remnant, a dot and the remnant's hash follow, so
  * that a relay cannot choose it. The code of an event that this server's operator has erased is stored with its room ID.

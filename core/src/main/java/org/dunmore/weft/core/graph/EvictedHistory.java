@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Replaces the old rows of one room with <em>stubs</em>, and back (docs/disk-space.md). A stub lacks only the content and
+ * Replaces the old rows of one room with <em>stubs</em>, and back (docs/reference/disk-space.md). A stub lacks only the content and
  * the signature, so no import, verdict, ancestry or order ever waits for an archive.
  */
 public final class EvictedHistory {

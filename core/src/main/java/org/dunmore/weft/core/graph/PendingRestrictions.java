@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * What the accepted events of a room forbid while they wait behind a gap of lost events. Such an event removes rights at
- * once, and grants none before its import (docs/disk-repair.md). This is a local policy, which changes no verdict.
+ * once, and grants none before its import (docs/reference/disk-repair.md). This is a local policy, which changes no verdict.
  */
 public final class PendingRestrictions {
     /** For a room without waiting events. */

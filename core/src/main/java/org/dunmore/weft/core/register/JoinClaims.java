@@ -5,7 +5,7 @@ import static org.dunmore.weft.core.register.Operations.NONE;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 
-/** The queued claims on one join (docs/registers.md). They are listed only if the join is still undecided at the highest one's level. */
+/** The queued claims on one join (docs/spec/registers.md). They are listed only if the join is still undecided at the highest one's level. */
 final class JoinClaims {
     private final RegisterGraph graph;
     private final int join;

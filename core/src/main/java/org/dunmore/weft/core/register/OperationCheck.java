@@ -13,7 +13,7 @@ import java.util.function.LongPredicate;
 import org.dunmore.weft.core.auth.JoinRule;
 import org.dunmore.weft.core.auth.PowerLevels;
 
-/** The check of docs/registers.md: whether the decisions so far permit an operation. */
+/** The check of docs/spec/registers.md: whether the decisions so far permit an operation. */
 final class OperationCheck {
     private static final int INVITE_RULE = 1;
     private static final int KNOCK_RULE = 2;

@@ -1,6 +1,6 @@
 package org.dunmore.weft.core.register;
 
-/** The operations of docs/registers.md. The ordinals are stored, so their order never changes. */
+/** The operations of docs/spec/registers.md. The ordinals are stored, so their order never changes. */
 enum OperationKind {
     BAN(ListKind.REMOVALS),
     KICK(ListKind.REMOVALS),

@@ -1,6 +1,6 @@
 package org.dunmore.weft.core.register;
 
-/** The statuses of docs/registers.md. The ordinals are stored, so their order never changes. */
+/** The statuses of docs/spec/registers.md. The ordinals are stored, so their order never changes. */
 enum OperationStatus {
     VALID,
     CANCELED,

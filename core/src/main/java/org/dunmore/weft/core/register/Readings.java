@@ -8,7 +8,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.dunmore.weft.core.auth.PowerLevels;
 
-/** Reads registers for one {@link Reader}: their bases, rivals and values (docs/registers.md). */
+/** Reads registers for one {@link Reader}: their bases, rivals and values (docs/spec/registers.md). */
 final class Readings {
     private final RegisterGraph graph;
     private final Operations operations;

@@ -15,7 +15,7 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 
 /**
- * The operations of a room of the version {@code org.dunmore.weft.2} (docs/registers.md), with their indexes. It holds nothing
+ * The operations of a room of the version {@code org.dunmore.weft.2} (docs/spec/registers.md), with their indexes. It holds nothing
  * that depends on a frontier: that is in each {@link Resolution}. Events are numbered in the order in which they are added.
  */
 public final class RegisterGraph {

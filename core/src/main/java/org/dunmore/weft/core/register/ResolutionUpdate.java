@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Derives the resolution of a frontier from that of any other, in slices.
  *
- * <p>It runs the queue of docs/registers.md on the added operations only. All others keep their decisions, which take effect
+ * <p>It runs the queue of docs/spec/registers.md on the added operations only. All others keep their decisions, which take effect
  * at their ranks. Whenever a decision appears or disappears, the operations that read it at a later rank enter the queue again.
  */
 public final class ResolutionUpdate {

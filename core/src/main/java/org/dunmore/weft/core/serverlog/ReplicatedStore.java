@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store in which each write to a replicated {@link Table} also replaces that row's record in the server log. Records
- * return in any order, and any number of times: the later version of a row wins (docs/server-log.md).
+ * return in any order, and any number of times: the later version of a row wins (docs/reference/server-log.md).
  */
 public final class ReplicatedStore implements KeyValueStore {
     static final List<Table> TABLES = Stream.of(Table.values())

@@ -12,7 +12,7 @@ import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that grant access and that a destroyed write may have replaced (docs/disk-repair.md). Each stays out of its table
+ * The rows that grant access and that a destroyed write may have replaced (docs/reference/disk-repair.md). Each stays out of its table
  * until a record returns that is not older, the row is written again, or the operator accepts it. A record without a value
  * has only the version of a destroyed row.
  */

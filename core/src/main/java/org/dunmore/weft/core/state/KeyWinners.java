@@ -12,7 +12,7 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.StateChange;
 import org.dunmore.weft.core.auth.StateKeyTable;
 
-/** Selects the event that a key maps to after a ranked replay (docs/resolution.md). */
+/** Selects the event that a key maps to after a ranked replay (docs/spec/resolution.md). */
 final class KeyWinners {
     static final Comparator<StateEvent> HEAD_ORDER =
             Comparator.comparingInt(KeyWinners::getStrength).thenComparing(EventOrder::compareTimestampAndId);

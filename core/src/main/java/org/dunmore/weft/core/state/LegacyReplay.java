@@ -9,7 +9,7 @@ import java.util.Arrays;
 import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.collection.PagedIntArray;
 
-/** The replay of unamended state resolution v2.1, which decides the verdicts of legacy events (docs/resolution.md). */
+/** The replay of unamended state resolution v2.1, which decides the verdicts of legacy events (docs/spec/resolution.md). */
 final class LegacyReplay {
     private static final int POWER_PHASE = ConflictedSet.FIRST_REPLAY_FLAG;
 

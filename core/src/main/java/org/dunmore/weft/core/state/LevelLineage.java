@@ -60,7 +60,7 @@ final class LevelLineage {
                 : new WinningLevels(event, admitted, liveIndexes[prefixLength], shared);
     }
 
-    /** The power levels <i>A</i>, <i>V</i> and <i>S</i> of docs/resolution.md for one event, as indexes. */
+    /** The power levels <i>A</i>, <i>V</i> and <i>S</i> of docs/spec/resolution.md for one event, as indexes. */
     final class WinningLevels {
         private final ReplayEvent replayed;
         private final StateEvent event;

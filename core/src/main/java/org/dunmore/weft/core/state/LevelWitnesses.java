@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.dunmore.weft.core.auth.StateKeyTable;
 
-/** Decides whether an event ignores a witness of the loss of its power levels, in one sweep (docs/resolution.md). */
+/** Decides whether an event ignores a witness of the loss of its power levels, in one sweep (docs/spec/resolution.md). */
 final class LevelWitnesses {
     private final ReplayRegion region;
     private final ReplayCache cache;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the winner of the power levels in linear time. The lineages of the candidates form a tree, and the sort of
- * docs/resolution.md amounts to taking, at each fork, the subtree with the best live event.
+ * docs/spec/resolution.md amounts to taking, at each fork, the subtree with the best live event.
  */
 final class LevelsWinner {
     private final ReplayRegion region;

@@ -15,7 +15,7 @@ import org.dunmore.weft.core.auth.StateKeyTable;
 import org.dunmore.weft.core.state.Restrictions.Subject;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which events of one region are canceled, in rounds of descending rank (docs/resolution.md). Sets are by slot. */
+/** Decides which events of one region are canceled, in rounds of descending rank (docs/spec/resolution.md). Sets are by slot. */
 final class RankedReplay {
     /** Keeps the sweeps few, however many ranks there are. The last round takes all pending events. */
     private static final int MAX_ROUNDS = 8;

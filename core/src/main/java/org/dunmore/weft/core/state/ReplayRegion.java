@@ -9,7 +9,7 @@ import org.dunmore.weft.core.collection.SparseIntArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The events that a ranked replay decides again (docs/resolution.md). An event's <em>slot</em> is its number in the region,
+ * The events that a ranked replay decides again (docs/spec/resolution.md). An event's <em>slot</em> is its number in the region,
  * in the order of the indexes. A region holds the descendants of each of its events.
  */
 final class ReplayRegion {

@@ -9,7 +9,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 
 /**
- * The table of the rights that events restrict and use (docs/resolution.md). A restriction conflicts with a use of the same
+ * The table of the rights that events restrict and use (docs/spec/resolution.md). A restriction conflicts with a use of the same
  * subject and name if its value is less. Values that compare the other way are complemented.
  */
 final class Restrictions {

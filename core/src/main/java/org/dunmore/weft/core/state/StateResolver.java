@@ -3,7 +3,7 @@ package org.dunmore.weft.core.state;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntFunction;
 
-/** State resolution (docs/resolution.md), in time proportional to the full conflicted set. */
+/** State resolution (docs/spec/resolution.md), in time proportional to the full conflicted set. */
 final class StateResolver {
     private final AuthGraph graph;
     private final FrontierTable table;

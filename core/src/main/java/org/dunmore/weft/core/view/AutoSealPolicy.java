@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this server seals a remote user whose events ignore a ban, kick or demotion that a local user wrote, and when
- * it lifts a provisional seal (docs/history.md). Such events are normal after a split, so {@link EvasionEvidence} decides.
+ * it lifts a provisional seal (docs/spec/history.md). Such events are normal after a split, so {@link EvasionEvidence} decides.
  */
 public final class AutoSealPolicy {
     /** Limits the time that a poll takes from a catch-up. */

@@ -6,7 +6,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 
 /**
- * Collects the evidence that one server ignores one change on purpose (docs/history.md#automatic-seals). Every verdict needs
+ * Collects the evidence that one server ignores one change on purpose (docs/spec/history.md#automatic-seals). Every verdict needs
  * arrivals of events that ignore the change. Intervals are counted in polls, so a pause adds nothing.
  *
  * <p>The server is <em>settled</em> when its heads show that it holds the change, and this server holds all those heads.

@@ -14,7 +14,7 @@ import org.dunmore.weft.core.store.Table;
 
 /**
  * The single history order of a room: the topological order that always takes the ready event with the least
- * (timestamp, ID). See docs/history.md and journal/history-order.md.
+ * (timestamp, ID). See docs/spec/history.md and journal/history-order.md.
  *
  * <p>The order is a stored list of blocks, and a stored map from log position to block. A new event goes after its
  * last-ordered parent and before the first later event with a greater key, so its cost does not depend on the

@@ -20,7 +20,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.KeyHistory.Grant;
 import org.jspecify.annotations.Nullable;
 
-/** A local user's revocation that has left the lineage of its key, and the repair that it needs (docs/resolution.md). */
+/** A local user's revocation that has left the lineage of its key, and the repair that it needs (docs/spec/resolution.md). */
 final class LocalRevocation {
     /** Limits the searches for the changes that the repairs overwrote, and for those that they copied. */
     private static final int MAX_GRANTS = 256;

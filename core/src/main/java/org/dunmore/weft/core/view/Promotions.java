@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the <em>promotion chain</em> of an event: the power levels event that gave its sender the level for it, the one
- * that gave that event's sender the level, and so on (docs/history.md). The replay cancels an event with its chain, unless
+ * that gave that event's sender the level, and so on (docs/spec/history.md). The replay cancels an event with its chain, unless
  * a repair has copied the levels under another sender.
  */
 final class Promotions {

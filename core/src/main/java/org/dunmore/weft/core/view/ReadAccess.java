@@ -14,7 +14,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
-/** Which events and which state of a room one user may read (docs/history.md). Valid until the room's next event. */
+/** Which events and which state of a room one user may read (docs/spec/history.md). Valid until the room's next event. */
 public final class ReadAccess {
     private record PositionRange(int startPosition, int endPosition) {
         boolean containsPosition(int position) {

@@ -20,7 +20,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/** The redactions of one room by target, and the rule for which of them take effect (docs/history.md). */
+/** The redactions of one room by target, and the rule for which of them take effect (docs/spec/history.md). */
 public final class Redactions {
 
     private static final int NO_EVENT = -1;

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The marker of the events of the {@link RepairPolicy}: the revocation's ID, one bit for each whitespace character after
- * the content's opening brace (docs/resolution.md). Erasure keeps that whitespace but no new property, and a client can
+ * the content's opening brace (docs/spec/resolution.md). Erasure keeps that whitespace but no new property, and a client can
  * neither copy nor write it, because the client API stores compact JSON.
  */
 final class RepairEvents {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this server writes a local user's ban, kick, demotion or seal again, because state resolution has dropped it
- * in favor of a concurrent event (docs/resolution.md). Create it before {@code rooms} receives any event.
+ * in favor of a concurrent event (docs/spec/resolution.md). Create it before {@code rooms} receives any event.
  */
 public final class RepairPolicy {
     /** The limit for one revocation. A repair is never a revocation itself, so repairs end whatever other servers write. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the <em>revocations</em> of an event's sender that are concurrent with the event, whether or not they won in state
- * resolution (docs/history.md). A revocation is an accepted state event that bans the user, ends the user's join or invite,
+ * resolution (docs/spec/history.md). A revocation is an accepted state event that bans the user, ends the user's join or invite,
  * or lowers the user's level. For a redaction, only a change of the levels that removes the redact level, or the level for sending it, counts.
  *
  * <p>A repair does not count against an event whose state before has the repeated revocation in its lineage.

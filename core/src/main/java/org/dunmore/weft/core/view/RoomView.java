@@ -17,7 +17,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/** What clients are shown of a room: a function of its stored events, which docs/history.md defines. */
+/** What clients are shown of a room: a function of its stored events, which docs/spec/history.md defines. */
 public final class RoomView {
     private final KeyValueStore store;
     private final Room room;
@@ -91,7 +91,7 @@ public final class RoomView {
         return ancestry.findFirstGapBound(room, descendantPosition);
     }
 
-    /** Hides the messages below {@code position} from every user (docs/retention.md). */
+    /** Hides the messages below {@code position} from every user (docs/reference/retention.md). */
     public void setExpiredEndPosition(int position) {
         expiredEndPosition = position;
     }

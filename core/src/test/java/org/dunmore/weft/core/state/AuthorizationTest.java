@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One case for each rule of docs/permissions.md. A row's last column is part of the violation, or empty. */
+/** One case for each rule of docs/spec/permissions.md. A row's last column is part of the violation, or empty. */
 class AuthorizationTest {
     private static final String LEVELS = "{'users':{'@mod:east':50,'@peer:west':50,'@kicker:east':30,'@muted:east':-1},"
             + "'kick':30,'invite':10,'redact':75,'events':{'open':0,'high':75},'notifications':{'room':75}}";

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Compares the resolutions with the checker's, which were written from docs/resolution.md and docs/registers.md alone. */
+/** Compares the resolutions with the checker's, which were written from docs/spec/resolution.md and docs/spec/registers.md alone. */
 class CheckerAgreementTest {
     private static final int GRAPH_COUNT = 200;
 

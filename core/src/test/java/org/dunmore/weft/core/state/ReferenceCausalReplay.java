@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** A direct transcription of the causal replay in docs/resolution.md. */
+/** A direct transcription of the causal replay in docs/spec/resolution.md. */
 final class ReferenceCausalReplay {
     private final Set<ReferenceEvent> fullSet;
     private final Map<String, ReferenceEvent> unconflicted;

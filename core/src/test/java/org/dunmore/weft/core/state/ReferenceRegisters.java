@@ -20,7 +20,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.RegisterChange.Kind;
 import org.dunmore.weft.core.state.RegisterHistory.Node;
 
-/** The resolution of one frontier as docs/registers.md words it: from scratch, and without indexes. */
+/** The resolution of one frontier as docs/spec/registers.md words it: from scratch, and without indexes. */
 final class ReferenceRegisters {
     private static final long INFINITE = Long.MAX_VALUE;
     private static final Map<String, Long> RULE_VALUES =

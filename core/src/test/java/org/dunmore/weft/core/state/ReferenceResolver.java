@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** A direct transcription of the full conflicted set and the legacy replay in docs/resolution.md. */
+/** A direct transcription of the full conflicted set and the legacy replay in docs/spec/resolution.md. */
 final class ReferenceResolver {
     private ReferenceResolver() {}
 

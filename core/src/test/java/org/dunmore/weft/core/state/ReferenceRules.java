@@ -9,7 +9,7 @@ import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventTypes;
 import tools.jackson.databind.JsonNode;
 
-/** A direct transcription of the state-dependent rules of docs/permissions.md, for well-formed content. */
+/** A direct transcription of the state-dependent rules of docs/spec/permissions.md, for well-formed content. */
 final class ReferenceRules {
     static final String CREATE = EventTypes.CREATE + "|";
     static final String POWER_LEVELS = EventTypes.POWER_LEVELS + "|";

@@ -32,7 +32,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.register.RightCheck;
 import org.junit.jupiter.api.Test;
 
-/** Merges that the replays of earlier versions get wrong, and the limits of docs/moderation.md. */
+/** Merges that the replays of earlier versions get wrong, and the limits of docs/reference/moderation.md. */
 class RegisterMergeTest extends RegisterRoomFixture {
     private static final String NEWCOMER = "@newcomer:n";
     private static final String GUEST = "@guest:o";

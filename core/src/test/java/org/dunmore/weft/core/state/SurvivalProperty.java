@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** P6 as "What it guarantees" in docs/resolution.md states it, for the state before one event that is not legacy. */
+/** P6 as "What it guarantees" in docs/spec/resolution.md states it, for the state before one event that is not legacy. */
 final class SurvivalProperty {
     /** Each list has ancestors before their descendants. */
     private final Map<String, List<ReferenceEvent>> changesByKey;

@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.Message;
 
-/** Moves old history to archive servers and back, and is such an archive for others (docs/disk-space.md). */
+/** Moves old history to archive servers and back, and is such an archive for others (docs/reference/disk-space.md). */
 public final class Archives {
     /** Exceeds the backlog at which a sync skips ahead, so that such a client never waits for an archive. */
     private static final int RESIDENT_EVENT_COUNT = 1024;

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Pulls a room's bans from the sources of a large gap, so that they act before that gap is stored
- * (docs/protocol.md#advance-bans). Nothing is stored, and no verdict changes.
+ * (docs/spec/protocol.md#advance-bans). Nothing is stored, and no verdict changes.
  */
 public final class AdvanceBans implements PullTopic {
     private static final Logger LOG = LoggerFactory.getLogger(AdvanceBans.class);

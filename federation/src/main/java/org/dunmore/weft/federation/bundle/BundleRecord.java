@@ -5,7 +5,7 @@ import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 
-/** The plaintext of one record of a bundle: a type byte and a payload. docs/bundles.md defines the payloads. */
+/** The plaintext of one record of a bundle: a type byte and a payload. docs/spec/bundles.md defines the payloads. */
 record BundleRecord(int type, byte[] payload) {
     static final int WRITER = 1;
     static final int ROOM_LIST = 2;

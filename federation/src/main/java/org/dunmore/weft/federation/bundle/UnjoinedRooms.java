@@ -20,7 +20,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes each copy of a room that has no event of this server, unless a join may still use it (docs/invites.md). */
+/** Deletes each copy of a room that has no event of this server, unless a join may still use it (docs/spec/invites.md). */
 public final class UnjoinedRooms {
     /** How long a repeated join or a later bundle can resume an interrupted transfer. */
     public static final long RESUME_TIMEOUT_MILLIS = 6 * 3_600_000;

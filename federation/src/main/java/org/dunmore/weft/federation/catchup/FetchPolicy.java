@@ -2,7 +2,7 @@ package org.dunmore.weft.federation.catchup;
 
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** Decides whether to fetch from a peer outside the tree whose announced events are missing (docs/catch-up.md#fetches). */
+/** Decides whether to fetch from a peer outside the tree whose announced events are missing (docs/internals/catch-up.md#fetches). */
 public final class FetchPolicy {
     /** No report delays a fetch over an idle link for longer, which leaves half of P4's 60 s to the transfer. */
     static final long MAX_WAIT_MILLIS = 30_000;

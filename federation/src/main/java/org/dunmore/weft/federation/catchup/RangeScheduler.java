@@ -6,7 +6,7 @@ import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sizes the ranges of a gap that several sources share, and decides when a range is late (docs/catch-up.md#ranges).
+ * Sizes the ranges of a gap that several sources share, and decides when a range is late (docs/internals/catch-up.md#ranges).
  *
  * <p>A range starts where the last one ends, which only its source can tell, so one request is open at a time. A
  * <em>cycle</em> is the time that one request to each source takes.

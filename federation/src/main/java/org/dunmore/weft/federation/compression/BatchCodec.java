@@ -11,7 +11,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 
 /**
- * One end's coder of the batches of a connection (docs/protocol.md#batches). The dictionary is the recent batches of both
+ * One end's coder of the batches of a connection (docs/spec/protocol.md#batches). The dictionary is the recent batches of both
  * directions, so an ID or key that either end has named costs about three bytes.
  */
 public final class BatchCodec {

@@ -35,7 +35,7 @@ import org.dunmore.weft.federation.wire.Message.ProofList;
 import org.dunmore.weft.federation.wire.Message.ProofListRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Confirms the redactions of this server's events, and erases what any origin has confirmed (docs/erasure.md). */
+/** Confirms the redactions of this server's events, and erases what any origin has confirmed (docs/spec/erasure.md). */
 public final class Eraser {
     /** The default time in which a concurrent demotion can still cancel the redaction of another user's event. */
     public static final Duration DEFAULT_QUARANTINE = Duration.ofDays(7);

@@ -6,7 +6,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.Sha256;
 
 /**
- * The payload of a request for proofs (docs/erasure.md).
+ * The payload of a request for proofs (docs/spec/erasure.md).
  *
  * @param headWords the first 8 bytes of the ID of each branch's head in the requester's copy
  */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Applies {@code m.room.retention} (docs/retention.md): it hides the messages that arrived more than {@code max_lifetime}
+ * Applies {@code m.room.retention} (docs/reference/retention.md): it hides the messages that arrived more than {@code max_lifetime}
  * of running time ago, and later erases this server's own.
  */
 final class RetentionEnforcer {

@@ -35,7 +35,7 @@ import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 import org.dunmore.weft.federation.wire.Message.PullSubject;
 
-/** The invites and declines that pass between this server and others outside a room's links (docs/invites.md). */
+/** The invites and declines that pass between this server and others outside a room's links (docs/spec/invites.md). */
 public final class Invites {
     private static final long ACCOUNT_RECHECK_INTERVAL_MILLIS = 10_000;
     private static final int MAX_ACCOUNT_RECHECK_COUNT = 4;

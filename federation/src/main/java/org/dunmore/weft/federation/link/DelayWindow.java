@@ -6,7 +6,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 /**
  * How many bulk bytes one server may have in flight in one direction of a link. Each sample scales the window to the
  * size at which the link's queue would have its target delay. All servers on a link see the same delay and scale by the
- * same factor, so their sum is right however many they are. See docs/link-scheduler.md.
+ * same factor, so their sum is right however many they are. See docs/internals/link-scheduler.md.
  */
 final class DelayWindow {
     /** The bulk bytes that fit one packet with their chunk header, their report and TLS's overhead. */

@@ -12,7 +12,7 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for members that this server can reach although its tree does not (docs/connections.md#bridges). That happens
+ * Looks for members that this server can reach although its tree does not (docs/internals/connections.md#bridges). That happens
  * when a cut is not transitive, when a relay withholds, and when a member has lost its disk. A lazy link to one such
  * member at a time repairs it.
  */

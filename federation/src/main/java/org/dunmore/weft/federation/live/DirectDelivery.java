@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a room's live events directly to the other sites while a tree edge between sites has failed
- * (docs/live.md#direct-delivery). The sender notices that failure first, so the receivers need not.
+ * (docs/internals/live.md#direct-delivery). The sender notices that failure first, so the receivers need not.
  */
 final class DirectDelivery {
     /** By then the heartbeats of a silent receiver have revealed the cut. */

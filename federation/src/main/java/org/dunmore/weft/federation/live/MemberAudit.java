@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Connects to the members of this server's rooms in rotation (docs/connections.md#audits). Two connected members announce
+ * Connects to the members of this server's rooms in rotation (docs/internals/connections.md#audits). Two connected members announce
  * their tips to each other, so in time this finds a gap even if every neighbor is hostile.
  */
 public final class MemberAudit {

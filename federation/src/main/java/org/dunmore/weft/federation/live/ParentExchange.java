@@ -1,6 +1,6 @@
 package org.dunmore.weft.federation.live;
 
-/** When a working parent is exchanged for the preferred candidate (docs/live.md#changing-the-parent). */
+/** When a working parent is exchanged for the preferred candidate (docs/internals/live.md#changing-the-parent). */
 enum ParentExchange {
     IMMEDIATE,
 

@@ -18,7 +18,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 
 /**
- * One spanning tree for each room, for live events and gaps alike (docs/live.md).
+ * One spanning tree for each room, for live events and gaps alike (docs/internals/live.md).
  *
  * <p>A server's parent is the nearest reachable member ranked above it. So only the top server of a site links to
  * another site, and only the top server of a side reconnects after a split: one copy crosses, with no election. Lazy

@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.jspecify.annotations.Nullable;
 
-/** Replicates device records and delivers to-device messages between servers (docs/mailbox.md). Without keys it sends nothing. */
+/** Replicates device records and delivers to-device messages between servers (docs/spec/mailbox.md). Without keys it sends nothing. */
 public final class Mailbox implements MailboxGateway {
     private static final int BASE_COST = 200;
     private static final int SIGNATURE_COST = 100;

@@ -12,7 +12,7 @@ import org.dunmore.weft.federation.wire.MediaId;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Finds the files that an event's content cites (docs/media.md), in linear time. Text that a sender may repeat from another
+ * Finds the files that an event's content cites (docs/reference/media.md), in linear time. Text that a sender may repeat from another
  * user does not count: an invitee's display name, a reaction's key, or the quotation in a reply.
  */
 final class FileReferences {

@@ -35,7 +35,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 
-/** One node's attachments: which events cite them, their transfer between servers, and their erasure (docs/media.md). */
+/** One node's attachments: which events cite them, their transfer between servers, and their erasure (docs/reference/media.md). */
 public final class MediaService {
     /** The rate of repeated bytes to a peer at another site, from all servers of this site together. */
     private static final int SHARED_REPETITION_RATE = 32 << 10;

@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Tells a blocked pair from a split (docs/connections.md#blocked-pairs): the dials of a peer fail, while its events keep
+ * Tells a blocked pair from a split (docs/internals/connections.md#blocked-pairs): the dials of a peer fail, while its events keep
  * arriving through other servers. Unlike a presence report, a signed event cannot be made up by a hostile neighbor.
  */
 final class BlockedPathDetector {

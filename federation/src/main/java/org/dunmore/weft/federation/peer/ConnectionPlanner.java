@@ -14,7 +14,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Decides when each peer is dialed (docs/connections.md). Nothing else dials. A caller repeats its request within
+ * Decides when each peer is dialed (docs/internals/connections.md). Nothing else dials. A caller repeats its request within
  * {@link #LEASE_MILLIS} for as long as it has the need.
  */
 public final class ConnectionPlanner {

@@ -4,7 +4,7 @@ import java.util.function.DoubleSupplier;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Selects the dials whose sockets stay open after their timeout (docs/connections.md#dial-timeouts). Timeouts follow the
+ * Selects the dials whose sockets stay open after their timeout (docs/internals/connections.md#dial-timeouts). Timeouts follow the
  * last measured round trip, so only such a dial finds a path that has become much slower.
  */
 final class DialExtensions {

@@ -7,7 +7,7 @@ import org.dunmore.weft.federation.peer.DialRateLimiter.Share;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.jspecify.annotations.Nullable;
 
-/** The priority, interval and cost of a requested dial (docs/connections.md#priorities). It changes no state. */
+/** The priority, interval and cost of a requested dial (docs/internals/connections.md#priorities). It changes no state. */
 final class DialPolicy {
     /** After the first recovery of a heal, the urgent dials have this long to connect and start their gaps. */
     private static final long RECOVERY_YIELD_MILLIS = 3000;

@@ -1,6 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
-/** What waits for a dial, most urgent first (docs/connections.md#priorities). */
+/** What waits for a dial, most urgent first (docs/internals/connections.md#priorities). */
 public enum DialPriority {
     /** A large gap or a large room. Few servers of a site may use it, since the site's budget does not limit it. */
     GAP(50, 200),

@@ -6,7 +6,7 @@ import java.util.function.DoubleSupplier;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** The bytes that dials may cost this server, and its whole site on WAN links (docs/connections.md#the-budget). */
+/** The bytes that dials may cost this server, and its whole site on WAN links (docs/internals/connections.md#the-budget). */
 final class DialRateLimiter {
     static final int SYN_BYTES = 60;
     /** An answered probe has four packets. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the graph of connections connected, so that directory records reach servers that share no room with their
- * source (docs/connections.md#directory-links). Every server stays connected to servers that rank above it.
+ * source (docs/internals/connections.md#directory-links). Every server stays connected to servers that rank above it.
  */
 final class DirectoryLinks {
     /** Two, so that no single server, such as one with a stolen key, can withhold a record. */

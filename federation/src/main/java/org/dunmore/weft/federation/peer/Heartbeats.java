@@ -9,7 +9,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** Chooses the connections to ping and those to close as idle (docs/connections.md#heartbeats). */
+/** Chooses the connections to ping and those to close as idle (docs/internals/connections.md#heartbeats). */
 final class Heartbeats {
     // A heartbeat is about 200 bytes. One in two seconds from each side is 1.6 kbit/s; if metered, 55 bit/s.
     static final long INTERVAL_MILLIS = 2000;

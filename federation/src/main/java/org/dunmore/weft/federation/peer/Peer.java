@@ -119,7 +119,7 @@ public final class Peer {
         return nameHash;
     }
 
-    /** Compares in the order of directory links (docs/connections.md#directory-links). */
+    /** Compares in the order of directory links (docs/internals/connections.md#directory-links). */
     public boolean ranksAbove(Peer other) {
         return RANK_ORDER.compare(this, other) < 0;
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds the connections of one node, at most one for each peer, and routes their input (docs/connections.md). */
+/** Holds the connections of one node, at most one for each peer, and routes their input (docs/internals/connections.md). */
 public final class PeerManager {
     private static final Logger LOG = LoggerFactory.getLogger(PeerManager.class);
 

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Decides whether a peer that has recovered is the only one of its site to do so (docs/connections.md#bridges). If it is,
+ * Decides whether a peer that has recovered is the only one of its site to do so (docs/internals/connections.md#bridges). If it is,
  * the link has not healed, and no other server is likely to cross the cut.
  */
 final class SinglePathDetector {

@@ -5,7 +5,7 @@ import java.util.List;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
 /**
- * Makes all connections to a site late once it has fallen silent as a whole (docs/connections.md#response-timeouts).
+ * Makes all connections to a site late once it has fallen silent as a whole (docs/internals/connections.md#response-timeouts).
  * Otherwise an idle connection, or one whose timeout a lost packet has extended, would look alive for seconds longer.
  */
 final class SiteSilence {

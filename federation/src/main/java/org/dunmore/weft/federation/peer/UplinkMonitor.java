@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** Decides how far optional dials yield to a heal or to a saturated WAN link (docs/connections.md#yielding). */
+/** Decides how far optional dials yield to a heal or to a saturated WAN link (docs/internals/connections.md#yielding). */
 final class UplinkMonitor {
 
     /** Recoveries, or signs of saturation, that are at most this far apart belong to one episode. */

@@ -30,7 +30,7 @@ import org.dunmore.weft.federation.wire.ReceiptMessage.Inventory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replicates read receipts over the links that a room already has (docs/receipts.md). A new receipt follows the eager
+ * Replicates read receipts over the links that a room already has (docs/reference/receipts.md). A new receipt follows the eager
  * links. Digests repair what a split, a restore or a relay has lost. It dials nobody, and is silent while nobody reads.
  */
 public final class ReceiptExchange implements ReceiptGate {

@@ -20,7 +20,7 @@ import org.dunmore.weft.federation.wire.Message.RoomDigests;
 
 /**
  * Compares the silent rooms of two connected servers, and has those that differ announced again
- * (docs/dissemination.md#silent-rooms). Each end keeps the other's last digests, so equal rooms cost no traffic.
+ * (docs/internals/dissemination.md#silent-rooms). Each end keeps the other's last digests, so equal rooms cost no traffic.
  */
 public final class RoomComparison {
     private static final long POLL_MILLIS = 5000;

@@ -2,7 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** When a room's tree is recomputed (docs/live.md#when-a-tree-is-recomputed). */
+/** When a room's tree is recomputed (docs/internals/live.md#when-a-tree-is-recomputed). */
 final class TreeSchedule {
     private static final long MIN_RECHECK_MILLIS = 1500;
     private static final int MAX_RECHECK_FACTOR = 8;

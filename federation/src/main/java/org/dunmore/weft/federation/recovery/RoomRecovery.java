@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Catches up before answering. Any start may be from an old or empty disk, so the server asks its peers which rooms it has
- * written in, fetches what it lacks, and meanwhile makes clients wait. docs/recovery.md gives the rules.
+ * written in, fetches what it lacks, and meanwhile makes clients wait. docs/reference/recovery.md gives the rules.
  */
 public final class RoomRecovery implements RecoveryGate {
     private static final Logger LOG = LoggerFactory.getLogger(RoomRecovery.class);

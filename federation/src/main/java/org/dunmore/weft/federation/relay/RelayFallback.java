@@ -15,7 +15,7 @@ import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 
 /**
- * Connects through a relay to the required servers whose own addresses fail (docs/relays.md#blocked-pairs). Their
+ * Connects through a relay to the required servers whose own addresses fail (docs/internals/relays.md#blocked-pairs). Their
  * direct dials continue meanwhile, so no relay can delay a heal.
  */
 final class RelayFallback {

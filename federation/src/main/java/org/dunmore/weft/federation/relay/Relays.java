@@ -19,7 +19,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.RelayMessage;
 import org.jspecify.annotations.Nullable;
 
-/** The relay protocol on a node's direct connections, in the roles of relay and of end. See docs/relays.md. */
+/** The relay protocol on a node's direct connections, in the roles of relay and of end. See docs/internals/relays.md. */
 public final class Relays {
     private static final long RENEWAL_INTERVAL_MILLIS = 2000;
     private static final int MAX_CIRCUITS_PER_CONNECTION = 1024;

@@ -11,7 +11,7 @@ import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
 
 /**
- * The bytes that the reports of one kind may cost (docs/reports.md#budgets). Only a metered server's peers share an account:
+ * The bytes that the reports of one kind may cost (docs/spec/reports.md#budgets). Only a metered server's peers share an account:
  * elsewhere, many neighbors or a hostile one would delay the reports of the others.
  */
 final class ReportBudget {

@@ -17,7 +17,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
 
-/** Replicates the status and the user list of every server to every other (docs/reports.md). */
+/** Replicates the status and the user list of every server to every other (docs/spec/reports.md). */
 public final class ReportExchange {
     private static final long STEP_MILLIS = 1000;
     private static final int MESSAGE_COST = 100;

@@ -16,7 +16,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.LogMessage;
 
-/** Chooses the peers that store this server's log (docs/server-log.md#replicas). */
+/** Chooses the peers that store this server's log (docs/reference/server-log.md#replicas). */
 final class ReplicaSelector {
     private static final int REPLICA_COUNT = 3;
     private static final int MAX_REMOTE_COUNT = 2;

@@ -32,7 +32,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps this server's log on a few peers, and merges what they hold after any start (docs/server-log.md). */
+/** Keeps this server's log on a few peers, and merges what they hold after any start (docs/reference/server-log.md). */
 public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     /** Lets the writes of consecutive requests share a batch. */
     private static final long CHANGE_DELAY_MILLIS = 20;

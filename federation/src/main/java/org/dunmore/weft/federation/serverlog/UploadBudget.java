@@ -6,7 +6,7 @@ import java.util.function.LongSupplier;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
 
-/** The share of the server log, and of the links to its replicas, that uploads may take (docs/server-log.md#uploads). */
+/** The share of the server log, and of the links to its replicas, that uploads may take (docs/reference/server-log.md#uploads). */
 public final class UploadBudget {
     /** An upload is added only if the log then stays within this size. */
     private static final long ADMISSION_BYTES = LogHost.MAX_LOG_BYTES / 2;

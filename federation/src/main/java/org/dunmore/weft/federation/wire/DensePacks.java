@@ -10,7 +10,7 @@ import org.dunmore.weft.core.codec.TextModel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts between an encoded pack and its dense form for slow links, which has the texts under bzip2 (docs/protocol.md).
+ * Converts between an encoded pack and its dense form for slow links, which has the texts under bzip2 (docs/spec/protocol.md).
  * A modeled pack has them under a {@link TextModel} instead, so it depends on earlier ones. Neither is stored. Thread-safe.
  */
 public final class DensePacks {

@@ -1,6 +1,6 @@
 package org.dunmore.weft.federation.wire;
 
-/** A message with which the two ends of a connection schedule its bulk bytes. docs/link-scheduler.md defines each. */
+/** A message with which the two ends of a connection schedule its bulk bytes. docs/internals/link-scheduler.md defines each. */
 public sealed interface LinkMessage {
     String FEATURE = "grants";
 

@@ -23,7 +23,7 @@ import org.dunmore.weft.federation.wire.Message.PackChunk;
 
 /**
  * The encoding of a small {@link Pack} relative to the events that it cites, which both ends of a stream hold
- * (docs/protocol.md). It keeps no state between packs. An ID's prefix can name another event at the receiver, so a live
+ * (docs/spec/protocol.md). It keeps no state between packs. An ID's prefix can name another event at the receiver, so a live
  * pack that fails a check is no proof of a fault.
  */
 public final class LivePackCodec {

@@ -5,7 +5,7 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.Identifiers;
 
-/** A message about device records or to-device batches. docs/mailbox.md defines them. */
+/** A message about device records or to-device batches. docs/spec/mailbox.md defines them. */
 public sealed interface MailboxMessage {
     String FEATURE = "mailbox";
 

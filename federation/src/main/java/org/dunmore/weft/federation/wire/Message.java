@@ -11,7 +11,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.jspecify.annotations.Nullable;
 
-/** One frame between two servers. docs/protocol.md defines each; {@link MessageCodec} holds the encodings. */
+/** One frame between two servers. docs/spec/protocol.md defines each; {@link MessageCodec} holds the encodings. */
 public sealed interface Message {
     /** A message about one room. */
     sealed interface RoomMessage extends Message {

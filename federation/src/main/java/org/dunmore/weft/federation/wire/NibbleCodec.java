@@ -9,7 +9,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 
 /**
- * A static prefix code for texts in Latin script that are too short for zstd (docs/protocol.md). A byte takes one, two or
+ * A static prefix code for texts in Latin script that are too short for zstd (docs/spec/protocol.md). A byte takes one, two or
  * three nibbles, by its rank in {@link #SYMBOLS}.
  */
 final class NibbleCodec {

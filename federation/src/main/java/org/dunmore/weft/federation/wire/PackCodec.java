@@ -27,7 +27,7 @@ import org.dunmore.weft.core.event.PackedBody;
 import org.dunmore.weft.core.event.Sender;
 import org.dunmore.weft.core.graph.Pack;
 
-/** The columnar encoding of a {@link Pack} (docs/protocol.md). */
+/** The columnar encoding of a {@link Pack} (docs/spec/protocol.md). */
 public final class PackCodec {
     /**
      * The space for a content hash and a proof on every event, and for the proofs' certificates. They add no weight, so

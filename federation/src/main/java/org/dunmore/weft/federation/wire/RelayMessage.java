@@ -1,6 +1,6 @@
 package org.dunmore.weft.federation.wire;
 
-/** A message between a relay and one end of a relayed connection. docs/relays.md defines each. */
+/** A message between a relay and one end of a relayed connection. docs/internals/relays.md defines each. */
 public sealed interface RelayMessage {
     /** Asks the receiver to keep this connection open, because the sender has no address. */
     record Register() implements RelayMessage {}

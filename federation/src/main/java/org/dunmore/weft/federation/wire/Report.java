@@ -11,7 +11,7 @@ import org.dunmore.weft.core.crypto.ServerKey;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
 
-/** A server's signed statement about itself, which every server stores (docs/reports.md). */
+/** A server's signed statement about itself, which every server stores (docs/spec/reports.md). */
 public record Report(Id id, int generation, long version, byte[] body, byte[] signature) {
     public static final int MAX_BODY_BYTES = 16_384;
 

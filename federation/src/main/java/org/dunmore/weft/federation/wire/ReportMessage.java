@@ -2,7 +2,7 @@ package org.dunmore.weft.federation.wire;
 
 import java.util.List;
 
-/** The body of a {@link Message.Reports}. docs/reports.md defines each. */
+/** The body of a {@link Message.Reports}. docs/spec/reports.md defines each. */
 public sealed interface ReportMessage {
     String FEATURE = "reports";
     int BUCKET_COUNT = 16;

@@ -2,7 +2,7 @@ package org.dunmore.weft.lab.hostile;
 
 import java.util.Locale;
 
-/** The ways in which a lab server can misbehave. docs/security.md describes each. */
+/** The ways in which a lab server can misbehave. docs/reference/security.md describes each. */
 public enum Behavior {
     MISSING_PARENTS,
     FORK_FLOOD,

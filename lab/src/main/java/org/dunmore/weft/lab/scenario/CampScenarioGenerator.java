@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.IndexRanges;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Draws a hub with small camps behind uplinks, of which some fail while a gap grows in many rooms. See docs/simulator.md. */
+/** Draws a hub with small camps behind uplinks, of which some fail while a gap grows in many rooms. See docs/internals/simulator.md. */
 final class CampScenarioGenerator extends GeneratedScenario {
     /** Of the servers of a message's room. */
     private static final double MEAN_MEMBER_COUNT = 5;

@@ -15,7 +15,7 @@ import org.dunmore.weft.lab.cluster.IndexRanges;
 import org.dunmore.weft.lab.network.Link;
 import tools.jackson.databind.node.ArrayNode;
 
-/** Draws a scenario from a seed: a network, a split with a gap, and a heal. See docs/simulator.md. */
+/** Draws a scenario from a seed: a network, a split with a gap, and a heal. See docs/internals/simulator.md. */
 final class ScenarioGenerator extends GeneratedScenario {
     /** About the size of a message in a gap. */
     private static final int GAP_MESSAGE_BYTES = 45;

@@ -26,7 +26,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Executes one scenario in the simulator, and measures it. See docs/simulator.md. */
+/** Executes one scenario in the simulator, and measures it. See docs/internals/simulator.md. */
 final class SimulatedRun {
 
     /** Longer than the idle timeout of a connection, so that the connections of set-up and heals have closed. */

@@ -41,7 +41,7 @@ final class CausalityChecker {
         }
     }
 
-    /** Requires that the current state maps the key of each uncontested event (docs/resolution.md) to it or a descendant. */
+    /** Requires that the current state maps the key of each uncontested event (docs/spec/resolution.md) to it or a descendant. */
     void checkUncontestedChanges() {
         BitSet contested = new BitSet();
         for (int index = 0; index < changes.size(); index++) {

@@ -3,7 +3,7 @@ package org.dunmore.weft.lab.simulator;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The IP bytes that one direction of a link has carried, by cause. docs/simulator.md defines the causes. */
+/** The IP bytes that one direction of a link has carried, by cause. docs/internals/simulator.md defines the causes. */
 public final class LinkUsage {
     static final String HANDSHAKES = "handshakes";
     static final String DIALS = "dials";

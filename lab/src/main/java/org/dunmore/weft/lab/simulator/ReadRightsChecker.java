@@ -24,7 +24,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.jspecify.annotations.Nullable;
 
-/** Checks every pack that an honest server sends against the rights in docs/protocol.md. */
+/** Checks every pack that an honest server sends against the rights in docs/spec/protocol.md. */
 final class ReadRightsChecker {
     private record StreamKey(SimulatedServer source, SimulatedServer subscriber, int streamId) {}
 

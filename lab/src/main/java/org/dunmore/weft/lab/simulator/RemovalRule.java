@@ -21,7 +21,7 @@ import org.dunmore.weft.core.state.StateGraph;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rights of a removed server as docs/protocol.md defines them, by exhaustive search over one server's log. It takes
+ * The rights of a removed server as docs/spec/protocol.md defines them, by exhaustive search over one server's log. It takes
  * only stored rows and state resolution from production code, and resolves in its own copy of the state graph.
  */
 final class RemovalRule {

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Measures the link emulator with real TCP connections. Needs root. docs/lab.md has the command and the figures. */
+/** Measures the link emulator with real TCP connections. Needs root. docs/internals/lab.md has the command and the figures. */
 final class LinkBenchmark {
     private static final int TIMEOUT_MILLIS = 120_000;
     private static final int TRANSFER_SECONDS = 20;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Large gaps and slow links. Times are simulated. Rows are those of the Matrix bug table in docs/promises.md. */
+/** Large gaps and slow links. Times are simulated. Rows are those of the Matrix bug table in docs/reference/promises.md. */
 class CatchUpTest {
     /** One pack takes 30 s of the link, so only resumption inside it can complete it. */
     @ParameterizedTest

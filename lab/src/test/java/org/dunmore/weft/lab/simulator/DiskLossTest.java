@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Crashes, restored and empty disks, and keys. Rows are those of the Matrix bug table in docs/promises.md. */
+/** Crashes, restored and empty disks, and keys. Rows are those of the Matrix bug table in docs/reference/promises.md. */
 class DiskLossTest {
     @Test
     void powerLossKeepsConfirmedMessageAndLeavesNoFork() {

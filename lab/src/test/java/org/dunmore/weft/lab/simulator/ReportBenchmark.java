@@ -8,7 +8,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Prints the figures of docs/reports.md for 400 servers with 60,000 users. */
+/** Prints the figures of docs/spec/reports.md for 400 servers with 60,000 users. */
 class ReportBenchmark {
     private static final long TIMEOUT_MILLIS = 3_600_000;
 

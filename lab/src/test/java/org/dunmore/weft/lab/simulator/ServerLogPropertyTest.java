@@ -97,7 +97,7 @@ class ServerLogPropertyTest {
             assertThat(owner.readRoomTips()).isEqualTo(tips);
         }
 
-        /** A key replacement without a sign of a loss accepts only what that disk holds (docs/server-log.md#keys). */
+        /** A key replacement without a sign of a loss accepts only what that disk holds (docs/reference/server-log.md#keys). */
         private boolean isClosed(long logId) {
             PreviousLogs logs = new PreviousLogs(server.getNode().getReplicatedStore());
             return !logs.isLocked(logId) && logs.findCipher(logId) == null;

@@ -7,7 +7,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.junit.jupiter.api.Test;
 
-/** P4 when nobody posts after the heal. Rows are those of the Matrix bug table in docs/promises.md. */
+/** P4 when nobody posts after the heal. Rows are those of the Matrix bug table in docs/reference/promises.md. */
 class SilentRoomTest {
     /** Row 1: missed events arrive although nobody posts again. */
     @Test

@@ -18,7 +18,7 @@ import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 
-/** The routes of docs/admin-api.md, and their authentication. */
+/** The routes of docs/reference/admin-api.md, and their authentication. */
 public final class AdminApi {
     public static final String PATH_PREFIX = "/_weft/admin/v1";
 

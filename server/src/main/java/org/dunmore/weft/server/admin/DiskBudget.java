@@ -41,7 +41,7 @@ public final class DiskBudget {
     private long unpurgedBytes;
     private String obstacle = "";
 
-    /** The field {@code storage} of the status. docs/admin-api.md defines it. */
+    /** The field {@code storage} of the status. docs/reference/admin-api.md defines it. */
     public record Report(
             long budgetBytes,
             long usedBytes,

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Removes erased content from the data directory, about once a day and on demand (docs/erasure.md). The schedule does not
+ * Removes erased content from the data directory, about once a day and on demand (docs/spec/erasure.md). The schedule does not
  * depend on erasures, because replaced invites can hold redacted text too. Use it on the event loop only.
  */
 final class DiskPurger {

@@ -18,7 +18,7 @@ import org.dunmore.weft.server.client.status.Reachability;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.jspecify.annotations.Nullable;
 
-/** The content of the federation page and of {@code GET /federation}. docs/admin-api.md defines the fields. */
+/** The content of the federation page and of {@code GET /federation}. docs/reference/admin-api.md defines the fields. */
 public record FederationOverview(long time, boolean upToDate, List<ServerRow> servers) {
     /** One server. Without a status report, {@code health} is null. */
     public record ServerRow(

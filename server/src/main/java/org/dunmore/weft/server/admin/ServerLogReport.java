@@ -8,7 +8,7 @@ import java.util.TreeMap;
 import org.dunmore.weft.federation.serverlog.ServerLogStatus;
 import org.dunmore.weft.federation.wire.LogMessage;
 
-/** The state of the server log, as the status, the metrics and {@code weft doctor} show it. docs/admin-api.md defines the fields. */
+/** The state of the server log, as the status, the metrics and {@code weft doctor} show it. docs/reference/admin-api.md defines the fields. */
 public record ServerLogReport(
         long recordCount,
         long byteCount,

@@ -31,7 +31,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The content of the status page and of {@code GET /status}. docs/admin-api.md defines the fields. */
+/** The content of the status page and of {@code GET /status}. docs/reference/admin-api.md defines the fields. */
 public record ServerStatus(
         String serverName,
         @Nullable String release,

@@ -151,7 +151,7 @@ final class DoctorCommand implements Callable<Integer> {
     }
 
     private void checkInitialWindow(int port) {
-        String advice = ", so transfers over a long round trip start slowly; see docs/slow-links.md";
+        String advice = ", so transfers over a long round trip start slowly; see docs/reference/slow-links.md";
         try (InputStream rules = new ProcessBuilder("ip", "rule", "list", "table", INITIAL_WINDOW_TABLE)
                 .start()
                 .getInputStream()) {

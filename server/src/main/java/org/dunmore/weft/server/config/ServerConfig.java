@@ -15,7 +15,7 @@ import org.dunmore.weft.federation.erasure.Eraser;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.jspecify.annotations.Nullable;
 
-/** The content of a server's TOML file, with absolute paths. docs/operations.md describes each setting. */
+/** The content of a server's TOML file, with absolute paths. docs/reference/operations.md describes each setting. */
 public record ServerConfig(
         Path dataDirectory,
         Path rootCertificateFile,

@@ -2,7 +2,7 @@ package org.dunmore.weft.server.feed;
 
 import org.dunmore.weft.core.graph.Room;
 
-/** Reads every event of every room once, from a stored cursor (docs/architecture.md). */
+/** Reads every event of every room once, from a stored cursor (docs/internals/architecture.md). */
 @FunctionalInterface
 public interface FeedConsumer {
     /**

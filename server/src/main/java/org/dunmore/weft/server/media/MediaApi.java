@@ -27,7 +27,7 @@ import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 import org.dunmore.weft.server.transport.ProtocolDriver;
 
-/** Matrix's authenticated media API (docs/media.md). Create it on the event loop, before the node's first poll. */
+/** Matrix's authenticated media API (docs/reference/media.md). Create it on the event loop, before the node's first poll. */
 public final class MediaApi implements AutoCloseable {
     private static final String PREFIX = "/_matrix/client/v1/media";
     private static final String LEGACY_PREFIX = "/_matrix/media/v3";

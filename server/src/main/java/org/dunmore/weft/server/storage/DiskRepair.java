@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens a server's database, whatever damage it has. docs/recovery.md describes the steps. */
+/** Opens a server's database, whatever damage it has. docs/reference/recovery.md describes the steps. */
 public final class DiskRepair {
     private static final Logger LOG = LoggerFactory.getLogger(DiskRepair.class);
 

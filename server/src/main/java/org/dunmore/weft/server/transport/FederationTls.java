@@ -30,7 +30,7 @@ import org.dunmore.weft.core.crypto.TrustRoot;
 import org.dunmore.weft.federation.Protocol;
 import org.jspecify.annotations.Nullable;
 
-/** Mutual TLS 1.3 with federation certificates, as docs/identity.md specifies it. See journal/tls.md. */
+/** Mutual TLS 1.3 with federation certificates, as docs/spec/identity.md specifies it. See journal/tls.md. */
 public final class FederationTls {
     static {
         // Omit handshake bytes that no peer uses. Without psk_key_exchange_modes a server sends no session ticket.

@@ -7,7 +7,7 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The wrong results of room version 12 that remain after all repairs (docs/resolution.md). */
+/** The wrong results of room version 12 that remain after all repairs (docs/spec/resolution.md). */
 @SuppressWarnings("JUnitMethodInvoked") // Each override only marks an inherited test as expected to fail.
 class UnrepairedMergeTest extends RevocationMerges {
     UnrepairedMergeTest() {

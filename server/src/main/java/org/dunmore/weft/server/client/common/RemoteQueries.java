@@ -12,7 +12,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
 import tools.jackson.databind.node.ObjectNode;
 
-/** JSON requests between servers, for data that one server owns. docs/client-api.md lists the query types. */
+/** JSON requests between servers, for data that one server owns. docs/reference/client-api.md lists the query types. */
 public final class RemoteQueries {
     private final ServerContext context;
     private final Map<String, Function<JsonFields, ObjectNode>> handlers = new HashMap<>();

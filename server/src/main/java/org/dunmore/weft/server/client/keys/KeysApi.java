@@ -11,7 +11,7 @@ import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
 import org.dunmore.weft.server.client.sync.SyncExtension;
 
-/** The part of the client API that end-to-end encryption needs (docs/encryption.md). */
+/** The part of the client API that end-to-end encryption needs (docs/reference/encryption.md). */
 public final class KeysApi {
     /** A client sends a room key to 250 devices in one request of about 540 kB. */
     private static final int MAX_BODY_BYTES = 1 << 20;

@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Turns a client's power levels document into a delta: its difference from the <em>base</em>, the document that the client edited.
- * A change that the client never saw is in neither, and so stays (docs/client-api.md).
+ * A change that the client never saw is in neither, and so stays (docs/reference/client-api.md).
  */
 public final class LevelEdits {
     private static final int MAX_GUESSED_BASES = 16;

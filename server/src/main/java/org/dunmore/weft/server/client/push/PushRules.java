@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The push rules of one user (docs/push.md). Only the user's changes are stored: by kind, an array of the user's own rules
+ * The push rules of one user (docs/reference/push.md). Only the user's changes are stored: by kind, an array of the user's own rules
  * and of the changed properties of predefined ones.
  */
 public final class PushRules {

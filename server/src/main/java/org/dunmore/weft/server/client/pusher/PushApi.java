@@ -9,7 +9,7 @@ import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.unread.MessageIndex;
 
-/** The part of the client API that alerts devices through push gateways (docs/push.md). */
+/** The part of the client API that alerts devices through push gateways (docs/reference/push.md). */
 public final class PushApi {
     private PushApi() {}
 

@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The property by which an event of a replacement room declares itself a copy (docs/upgrades.md). Any sender can forge it.
+ * The property by which an event of a replacement room declares itself a copy (docs/reference/upgrades.md). Any sender can forge it.
  *
  * @param json has {@code event_id}, the copied event; {@code origin_id}, the first event in a chain of copies; {@code basis}, the newest
  *     events that the author held, by room; {@code untouched}, true if no user had set the entry; {@code replaces}, the

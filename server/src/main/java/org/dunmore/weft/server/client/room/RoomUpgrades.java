@@ -34,7 +34,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Replaces a room with one of another version (docs/upgrades.md). */
+/** Replaces a room with one of another version (docs/reference/upgrades.md). */
 public final class RoomUpgrades {
     public static final String OUTDATED_SERVERS = "org.dunmore.weft.outdated_servers";
     public static final String UNCHECKED_SERVERS = "org.dunmore.weft.unchecked_servers";
@@ -171,7 +171,7 @@ public final class RoomUpgrades {
                         }));
     }
 
-    /** Upgrades {@code room} in the name of its highest local member, and keeps its creators. docs/admin-api.md defines {@code options}. */
+    /** Upgrades {@code room} in the name of its highest local member, and keeps its creators. docs/reference/admin-api.md defines {@code options}. */
     public CompletableFuture<ObjectNode> upgradeAsOperator(Room room, JsonFields options) {
         RoomVersion version = parseOptionalVersion(options.findString("new_version"));
         boolean isDryRun = options.getBoolean("dry_run", false);

@@ -14,7 +14,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Accounts;
 import org.dunmore.weft.server.client.common.JsonTable;
 
-/** Whether the client API still needs a room (docs/disk-space.md). */
+/** Whether the client API still needs a room (docs/reference/disk-space.md). */
 public record RoomUsage(ServerContext context, Accounts accounts, Memberships memberships) {
     /** Returns whether no local user may read {@code room} or is invited to it, and no local address or held room leads to it. */
     public boolean isUnused(Room room) {

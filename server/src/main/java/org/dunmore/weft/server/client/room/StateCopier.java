@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Computes the events that make a replacement follow the rooms that it replaces (docs/upgrades.md). The value of each entry is a function
+ * Computes the events that make a replacement follow the rooms that it replaces (docs/reference/upgrades.md). The value of each entry is a function
  * of the stored rooms: the merge of their resolved values with the value that a user has set in the replacement.
  */
 final class StateCopier {

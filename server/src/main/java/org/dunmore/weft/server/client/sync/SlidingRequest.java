@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The body of a sliding sync request (docs/sliding-sync.md).
+ * The body of a sliding sync request (docs/reference/sliding-sync.md).
  *
  * @param toDeviceToken null if that extension is off, and empty before its first response
  */

@@ -33,7 +33,7 @@ import org.dunmore.weft.server.moderation.RevocationRepairer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** The reading half of the Matrix client API (docs/history.md). Create it before the server receives any event. */
+/** The reading half of the Matrix client API (docs/spec/history.md). Create it before the server receives any event. */
 public final class TimelineApi {
     public static final String SLIDING_SYNC_FEATURE = "org.matrix.simplified_msc3575";
 

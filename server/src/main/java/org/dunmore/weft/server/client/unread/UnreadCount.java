@@ -18,7 +18,7 @@ import org.dunmore.weft.server.client.render.RoomReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The number of unread messages of one user below a position of one room's log (docs/history.md). A count advances in
+ * The number of unread messages of one user below a position of one room's log (docs/spec/history.md). A count advances in
  * slices, and starts from the user's previous count as far as that is still valid.
  */
 public final class UnreadCount {

@@ -1,7 +1,0 @@
-# A banned user joins through a departed server
-
-Found by the merge tester. A user whose inviter had left was banned, named the inviter's server in a join, read the private history and posted.
-
-That server judged by its state before the ban. It now sends no event, and refers to the members.
-
-The fix and its cost are in [bug-invitees-of-departed-creator-never-meet.md](bug-invitees-of-departed-creator-never-meet.md). Test: `DepartedServerTest.bannedUserGetsNothingFromADepartedServer`.

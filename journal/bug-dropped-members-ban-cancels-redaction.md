@@ -1,4 +1,0 @@
-# A ban whose sender's join is dropped still cancels its target's redactions
-
-Found by the tester of [that fix](bug-canceled-ban-cancels-redactions.md), which checked only the sender's level. That file has the cause, the fix and the cost.
-The test is `CanceledRevocationTest.redactionSurvivesABanWhoseSendersJoinIsDropped`.

@@ -1,5 +1,0 @@
-# After a wipe, an invite that the client listed never ended
-
-Found by the clients tester. It is the bug of [bug-client-keeps-withdrawn-invite-after-restore.md](bug-client-keeps-withdrawn-invite-after-restore.md), which has the cause, the fix, the test and what remains.
-
-**Cost.** That of the same fix.

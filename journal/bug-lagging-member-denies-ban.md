@@ -1,7 +1,0 @@
-# A member that lacked a ban reported it as lifted
-
-Found by the tester of the [ban query](bug-removal-notice-outlasts-its-cause.md), which had begun to ask other members. One that had not yet received the ban answered from the join before it.
-
-**Fix.** The query names the ban's event, and a server without that event gives no answer.
-
-**Test.** `StatusTest.anotherMemberReportsAnUnbanAfterTheServerOfTheBanHasLeft`. **Cost.** About 55 bytes in a query.

@@ -1,5 +1,0 @@
-# A low disk during an import hangs sends
-
-Found by the storage tester. A partly authorized pack held its room, so sends got no answer in place of 507.
-
-The cause, fix and cost are in [bug-low-disk-server-stops-serving-peers.md](bug-low-disk-server-stops-serving-peers.md). Test: `BlockedSendTest.fullDiskReleasesTheRoom`.

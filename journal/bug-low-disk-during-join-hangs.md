@@ -1,5 +1,0 @@
-# A low disk during a join hangs it
-
-Found by the storage tester. The join waited 505 s and then reported that no server was reachable.
-
-The cause, fix and cost are in [bug-low-disk-server-stops-serving-peers.md](bug-low-disk-server-stops-serving-peers.md). Test: `FullDiskTest.joinFailsWhenItsHistoryFillsTheDisk`.

@@ -1,7 +1,0 @@
-# A reactivation on a restored server in a split kept a private room
-
-- **Found by** the second operator tester.
-- **How it showed.** The room returned after the heal, and the next holder read it.
-- **Cause.** The reactivation examined only held rooms, and ended the sweep.
-- **Fix** and **cost.** See [the one rule](bug-restore-in-split-undoes-rejoin.md).
-- **Test.** `ReactivationTest.accountHasExactlyTheMembershipsThatFollowItsLastDeactivation`.

@@ -1,6 +1,0 @@
-# A restore dropped deactivations without a warning
-
-- **Found by** the operator tester.
-- **How it showed.** After one start on an empty disk, the restore took that store for the backup's continuation.
-- **Cause, fix and cost.** See [bug-restore-undoes-revocation.md](bug-restore-undoes-revocation.md).
-- **Test.** `RestoreAccessTest.warnsIfTheReplacedDataLacksAChange`.

@@ -1,6 +1,0 @@
-# A restore undid password resets and logouts
-
-- **Found by** the tester of leads.
-- **How it showed.** The old password and two ended logins worked again, without a warning.
-- **Cause, fix and cost.** See [bug-restore-undoes-revocation.md](bug-restore-undoes-revocation.md).
-- **Test.** `RestoreAccessTest.keepsPasswordsLoginsAndReactivationsThroughRepeatedRestores`.

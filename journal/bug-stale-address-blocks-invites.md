@@ -1,5 +1,0 @@
-# A stale address blocks invites
-
-Found by the heal tester. An idle camp kept dialing a server's former address, although its seed knew the new one.
-
-The cause, fix and cost are in [bug-revocation-misses-idle-camp.md](bug-revocation-misses-idle-camp.md). Test: `IdleDirectoryTest.everyKindOfRecordReachesEveryCamp`.
