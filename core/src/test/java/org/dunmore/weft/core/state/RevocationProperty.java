@@ -49,7 +49,11 @@ final class RevocationProperty {
         /** It needs power levels that lost their key, the resolved lineage forbids it, and an event that it ignores saw them lose. */
         LOSS_WITNESSED,
         /** Its target had lowered their own level, and concurrently acts at a former level of at least its rank. It must still hold. */
-        TARGET_SELF_LOWERED
+        TARGET_SELF_LOWERED;
+
+        boolean isRankedOnly() {
+            return this == SENDER_EXCLUDED || this == LOSS_WITNESSED || this == TARGET_SELF_LOWERED;
+        }
     }
 
     /** {@code exemption} is the first that applies, or null. */

@@ -85,6 +85,17 @@ class RevocationPropertyTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a revocation is canceled with its sender's join or lost levels, and misses a self-demoted target",
+            withExceptions = AssertionError.class)
+    void rankedReplayNeedsOnlyTheExemptionsOfVersion12() {
+        assertThat(RESULTS.get(RoomVersion.WEFT_1).stream().flatMap(List::stream))
+                .filteredOn(result ->
+                        result.exemption() != null && result.exemption().isRankedOnly())
+                .allMatch(result -> result.violations().isEmpty());
+    }
+
+    @Test
     void rankedReplayIgnoresTheForksOfABannedUser() {
         assertThat(IntStream.range(0, SEED_COUNT).filter(RevocationPropertyTest::changesStateAfterBan))
                 .as("failing seeds")
