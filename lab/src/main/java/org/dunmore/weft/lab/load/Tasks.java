@@ -11,6 +11,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Runs blocking functions on virtual threads. */
 public final class Tasks {
@@ -24,15 +26,26 @@ public final class Tasks {
         void processItem(T item) throws Exception;
     }
 
-    /** Returns the results in the order of {@code items}. After all tasks have ended, throws the first failure. */
+    /**
+     * Returns the results in the order of {@code items}. After a failure it starts no further task, and throws that failure
+     * once the running tasks have ended.
+     */
     public static <T, R> List<R> mapItems(Collection<T> items, int maxConcurrency, Mapper<T, R> mapper) {
         Semaphore permits = new Semaphore(maxConcurrency);
+        AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
         List<Callable<R>> tasks = new ArrayList<>();
         for (T item : items) {
             tasks.add(() -> {
                 permits.acquire();
                 try {
+                    Exception failure = firstFailure.get();
+                    if (failure != null) {
+                        throw failure;
+                    }
                     return mapper.mapItem(item);
+                } catch (Exception exception) {
+                    firstFailure.compareAndSet(null, exception);
+                    throw requireNonNull(firstFailure.get());
                 } finally {
                     permits.release();
                 }
