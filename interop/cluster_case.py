@@ -105,10 +105,13 @@ class ClusterTestCase(unittest.TestCase):
         shutil.copytree(source, target)
         self.run_cluster_command("start", str(server))
 
-    def export_contents(self, server, room_id):
-        url = f"{self.servers[server]['admin_url']}/_weft/admin/v1/rooms/{room_id}/export"
+    def open_admin_path(self, server, path):
+        url = f"{self.servers[server]['admin_url']}/_weft/admin/v1{path}"
         headers = {"Authorization": f"Bearer {self.servers[server]['admin_token']}"}
-        with urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=60) as response:
+        return urllib.request.urlopen(urllib.request.Request(url, headers=headers), timeout=60)
+
+    def export_contents(self, server, room_id):
+        with self.open_admin_path(server, f"/rooms/{room_id}/export") as response:
             lines = [json.loads(line) for line in response]
         return {
             line["event_id"]: json.loads(base64.b64decode(line["content"]) or "{}")

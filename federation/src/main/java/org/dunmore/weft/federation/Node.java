@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -478,6 +479,11 @@ public final class Node implements Protocol, RoomGateway {
     @Override
     public List<RoomId> listInviteRoomIds(String userId) {
         return invites.listRoomIds(userId);
+    }
+
+    @Override
+    public Set<String> listInvitedUserIds() {
+        return invites.listUserIds();
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -54,6 +55,9 @@ public interface RoomGateway {
 
     /** Returns the rooms for which other servers have reported a pending or a recently ended invite of {@code userId}. */
     List<RoomId> listInviteRoomIds(String userId);
+
+    /** Returns every user for whom {@link #listInviteRoomIds} is not empty, with or without an account. */
+    Set<String> listInvitedUserIds();
 
     /** Returns whether the invite that this server's copy of the room has for {@code userId} was declined, or has ended elsewhere. */
     boolean isInviteWithdrawn(String userId, RoomId roomId);

@@ -120,6 +120,10 @@ public final class Invites {
     }
 
     /** Implements {@link RoomGateway#listInviteRoomIds}. */
+    public Set<String> listUserIds() {
+        return reports.listUserIds();
+    }
+
     public List<RoomId> listRoomIds(String userId) {
         return reports.listReports(userId).stream()
                 .map(StoredReport::getRoomId)

@@ -6,7 +6,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
@@ -44,6 +46,15 @@ final class ReportTable {
 
     List<String> listSourceNames() {
         return List.copyOf(usageBySource.keySet());
+    }
+
+    Set<String> listUserIds() {
+        Set<String> userIds = new TreeSet<>();
+        store.scanPrefix(startKey(USER_ROW).toByteArray(), (_, value) -> {
+            userIds.add(StoredReport.decode(value).getUserId());
+            return true;
+        });
+        return userIds;
     }
 
     long getNextNumber() {

@@ -8,7 +8,10 @@ import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.account.LoginEndpoints;
 import org.dunmore.weft.server.client.account.RegistrationEndpoints;
 import org.dunmore.weft.server.client.account.RegistrationTokens;
+import org.dunmore.weft.server.client.account.ServiceSessions;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.appservice.ServiceAliases;
+import org.dunmore.weft.server.client.appservice.ServiceApi;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
@@ -62,20 +65,21 @@ public final class ClientApi {
         router.addAlias(SessionRouter.PREFIX, "r0");
         Devices devices = new Devices(context);
         accounts = new Accounts(context, devices);
-        routes = new SessionRouter(context, router, devices, accounts);
+        ServiceSessions serviceSessions = new ServiceSessions(context, accounts, devices);
+        routes = new SessionRouter(context, router, devices, accounts, serviceSessions);
         CapabilityEndpoints.addRoutes(context, routes);
         WebClient.addRoutes(router);
 
         registrationTokens = new RegistrationTokens(context);
-        new RegistrationEndpoints(context, accounts, devices, registrationTokens).addRoutes(router);
-        LoginEndpoints logins = new LoginEndpoints(context, accounts, devices);
+        new RegistrationEndpoints(context, accounts, devices, registrationTokens, serviceSessions).addRoutes(router);
+        LoginEndpoints logins = new LoginEndpoints(context, accounts, devices, serviceSessions);
         logins.addRoutes(routes);
 
         router.setInterceptor(new CatchUpInterceptor(context, routes));
         RoomAccess rooms = new RoomAccess(context, accounts);
         RemoteQueries queries = new RemoteQueries(context);
         profiles = new Profiles(context, rooms, accounts, queries);
-        Aliases aliases = new Aliases(context, rooms, queries, this::getView);
+        Aliases aliases = new Aliases(context, rooms, queries, new ServiceAliases(context), this::getView);
         RoomDirectory directory =
                 new RoomDirectory(context, queries, room -> getTimeline().getView(room));
         KeysApi keys = new KeysApi(
@@ -154,6 +158,7 @@ public final class ClientApi {
                 timeline.getServices(),
                 timeline::getMessageIndex,
                 keys.getSyncExtension()::withholdsRoom);
+        new ServiceApi(context, serviceSessions, accounts, timeline, aliases::listAliases).addRoutes(routes);
         new BanQueries(context, queries).addRoutes(routes);
         reachability = new Reachability(context);
         new StatusEndpoints(context, routes, rooms, timeline, reachability, receipts).addRoutes();

@@ -27,6 +27,8 @@ public record ServerConfig(
         StorageConfig storage,
         Admin admin) {
 
+    static final String BASE_URL_PATTERN = "https?://[^\\s/?#@]+(/[^\\s?#]*)?";
+
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
     public static ServerConfig load(Path file) {
         if (Files.notExists(file)) {
@@ -124,6 +126,7 @@ public record ServerConfig(
             RoomVersion defaultRoomVersion,
             int maxEncryptedMembers,
             List<String> pushGateways,
+            List<ApplicationService> applicationServices,
             @Nullable ClientTls tls) {
         public static final String DEFAULT_LISTEN = "0.0.0.0:8008";
         public static final int DEFAULT_MAX_ENCRYPTED_MEMBERS = 250;
@@ -141,6 +144,7 @@ public record ServerConfig(
                     table.getStrings("push_gateways", "https://ntfy.example.org").stream()
                             .map(url -> parseBaseUrl(table, "push_gateways", url))
                             .toList(),
+                    RegistrationFile.readServices(table.getPaths("application_service_files", "sms.yaml")),
                     hasTls
                             ? new ClientTls(
                                     table.getRequiredPath("tls_certificate_file"),
@@ -154,7 +158,7 @@ public record ServerConfig(
         }
 
         private static String parseBaseUrl(TomlTable table, String key, String url) {
-            if (!url.matches("https?://[^\\s/?#@]+(/[^\\s?#]*)?")) {
+            if (!url.matches(BASE_URL_PATTERN)) {
                 throw table.createError(
                         key, "expected a URL such as \"https://chat.example.org\", found \"" + url + "\"");
             }

@@ -119,7 +119,16 @@ final class TomlTable {
 
     /** Resolves a relative path against the directory of the TOML file. */
     Path getPath(String key, String defaultValue) {
-        String text = getString(key, defaultValue);
+        return resolvePath(key, getString(key, defaultValue));
+    }
+
+    List<Path> getPaths(String key, String exampleElement) {
+        return getStrings(key, exampleElement).stream()
+                .map(text -> resolvePath(key, text))
+                .toList();
+    }
+
+    private Path resolvePath(String key, String text) {
         if (text.isEmpty()) {
             throw createError(key, "a path is required");
         }

@@ -70,7 +70,7 @@ public final class ChangeFeed {
      * A new name starts at the end of the existing rooms, and a new room at position 0.
      */
     public void addConsumer(String name, FeedConsumer consumer) {
-        FeedCursors cursors = new FeedCursors(store, rooms, name);
+        FeedCursors cursors = new FeedCursors(store, rooms, name, Room::getLength, Room::getLength);
         RoomQueue readyQueue = new RoomQueue(eventLoop, commitGate, 0);
         RoomQueue retryQueue = new RoomQueue(eventLoop, commitGate, RETRY_MILLIS);
         readyQueue.addListener(room -> {

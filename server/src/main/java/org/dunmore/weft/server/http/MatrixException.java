@@ -26,6 +26,10 @@ public final class MatrixException extends RuntimeException {
         return new MatrixException(403, "M_FORBIDDEN", message);
     }
 
+    public static MatrixException createExclusiveError(String message) {
+        return new MatrixException(400, "M_EXCLUSIVE", message);
+    }
+
     public static MatrixException createNotFoundError(String message) {
         return new MatrixException(404, "M_NOT_FOUND", message);
     }

@@ -40,6 +40,7 @@ import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.room.RoomAccess;
+import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -66,6 +67,7 @@ final class ApiFixture implements TimeSource, CommitGate {
     InetAddress clientAddress = InetAddress.getLoopbackAddress();
     boolean storageAvailable = true;
     List<String> pushGateways = List.of();
+    List<ApplicationService> applicationServices = List.of();
     RoomRegistry rooms;
     ClientApi api;
 
@@ -83,6 +85,7 @@ final class ApiFixture implements TimeSource, CommitGate {
         serverName = original.serverName;
         identity = original.identity;
         nowMillis = original.nowMillis;
+
         gateway.recovery = original.gateway.recovery;
         original.gateway.invitesByUser.forEach(
                 (userId, invites) -> gateway.invitesByUser.put(userId, new ArrayList<>(invites)));
@@ -130,6 +133,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 RoomVersion.WEFT_2,
                 ServerConfig.Client.DEFAULT_MAX_ENCRYPTED_MEMBERS,
                 pushGateways,
+                applicationServices,
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null, null);

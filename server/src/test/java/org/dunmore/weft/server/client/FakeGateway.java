@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -171,6 +172,11 @@ final class FakeGateway implements RoomGateway {
     @Override
     public List<RoomId> listInviteRoomIds(String userId) {
         return getInvites(userId).stream().map(RemoteInvite::roomId).toList();
+    }
+
+    @Override
+    public Set<String> listInvitedUserIds() {
+        return invitesByUser.keySet();
     }
 
     /** A user's own member event ends the invite, as in the real gateway. */

@@ -24,6 +24,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
+import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +63,9 @@ public final class Accounts {
         accounts.addSubstitutes(
                 context.gateway().getReplicatedStore(),
                 (key, account) -> account.put("user_id", key[0]).put(AccountMerge.LOCKED, true));
+        // The sender of a service has no row until it needs one, so that an empty disk writes none over a lost one.
+        listServices()
+                .forEach(service -> statesByUser.put(service.getSenderId(context.serverName()), AccountState.ACTIVE));
         accounts.forEach(this::cacheAccount);
         accounts.setResolver(context.gateway().getReplicatedStore(), AccountMerge::mergeAccounts);
         accounts.addReturnListener(context.gateway().getReplicatedStore(), key -> handleReturnedAccount(key[0]));
@@ -114,6 +118,7 @@ public final class Accounts {
                         return userId;
                     });
         }
+        requireUnreserved(userId, null);
         requireUnused(userId);
         return hashPassword(OPERATOR_CLIENT_ID, password).thenApply(passwordHash -> {
             insertUser(
@@ -216,6 +221,14 @@ public final class Accounts {
         return statesByUser.getOrDefault(userId, AccountState.DEACTIVATED) != AccountState.DEACTIVATED;
     }
 
+    /** Like {@link #canBeMember}, but also true for a user whom an application service can create when the invite reaches it. */
+    public boolean canBeInvited(String userId) {
+        return hasUser(userId)
+                ? canBeMember(userId)
+                : listServices().stream()
+                        .anyMatch(service -> service.url() != null && service.ownsUser(userId, context.serverName()));
+    }
+
     public List<String> listUserIds() {
         return List.copyOf(statesByUser.keySet());
     }
@@ -256,6 +269,7 @@ public final class Accounts {
     /** Refuses a user ID that has an account, or whose rooms and rights a new account would inherit. */
     void requireRegistrable(String userId) {
         requireUnused(userId);
+        requireUnreserved(userId, null);
         if (context.rooms().getRooms().stream().anyMatch(room -> isReservedByRoom(userId, room))) {
             throw new MatrixException(
                     400, "M_USER_IN_USE", "stored history names " + userId + ", so only the operator can create it");
@@ -286,6 +300,44 @@ public final class Accounts {
     void registerUser(String userId, @Nullable ObjectNode passwordHash) {
         insertUser(createAccount(userId), passwordHash);
         unverifiedAccounts.recordRegistration(userId);
+    }
+
+    /** The registration file names the holder of {@code userId}, so neither stored history nor a data loss puts that in doubt. */
+    void registerServiceUser(ApplicationService service, String userId) {
+        requireUnreserved(userId, service);
+        insertUser(createAccount(userId), null);
+    }
+
+    /** Stores the row that a device needs. It ends the lock of an account without a password, whose holder is the service. */
+    void prepareServiceLogin(String userId) {
+        ObjectNode account = getAccount(userId);
+        if (!accounts.contains(userId) || (isLocked(userId) && !account.has(AccountMerge.PASSWORD_HASH))) {
+            Devices.replaceLoginEpoch(account);
+            storeAccount(account.without(AccountMerge.LOCKED), null);
+        } else if (isLocked(userId)) {
+            throw MatrixException.createForbiddenError("user " + userId + " is locked; ask the server's operator");
+        }
+    }
+
+    void requireActive(String userId) {
+        AccountState state = statesByUser.get(userId);
+        if (state != AccountState.ACTIVE) {
+            throw state == null
+                    ? MatrixException.createForbiddenError("the user is not registered")
+                    : state.createError(userId);
+        }
+    }
+
+    private void requireUnreserved(String userId, @Nullable ApplicationService requester) {
+        for (ApplicationService service : listServices()) {
+            if (!service.equals(requester) && service.users().reservesId(userId)) {
+                throw MatrixException.createExclusiveError("user " + userId + " is reserved for " + service);
+            }
+        }
+    }
+
+    private List<ApplicationService> listServices() {
+        return context.config().client().applicationServices();
     }
 
     private void insertUser(ObjectNode account, @Nullable ObjectNode passwordHash) {
@@ -341,7 +393,7 @@ public final class Accounts {
     }
 
     private ObjectNode getAccount(String userId) {
-        return Objects.requireNonNull(accounts.find(userId));
+        return Objects.requireNonNullElseGet(accounts.find(userId), () -> createAccount(userId));
     }
 
     private static ObjectNode createAccount(String userId) {

@@ -38,7 +38,7 @@ public final class Devices {
     private static final int LOGIN_EPOCH_BYTES = 8;
 
     /** Device numbers identify transactions. They are random, so that a restored server repeats none. */
-    private static final long DEVICE_NUMBER_BOUND = 1L << 56;
+    static final long DEVICE_NUMBER_BOUND = 1L << 56;
 
     private static final int MAX_CACHED_SESSIONS = 16_384;
     private static final int TOKEN_BYTES = 24;
@@ -112,7 +112,7 @@ public final class Devices {
             throw createTokenError(
                     serverLog.hasUnreturnedRecords() || accounts.isWithheld(gateway.getReplicatedStore(), userId));
         }
-        return new Session(userId, deviceId, token.get("number").longValue(), tokenHash);
+        return new Session(userId, deviceId, token.get("number").longValue(), tokenHash, null);
     }
 
     private ObjectNode getSessionRow(JsonTable table, String... key) {

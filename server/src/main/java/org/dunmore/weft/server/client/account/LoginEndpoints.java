@@ -14,8 +14,10 @@ import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.node.StringNode;
 
 /** Login, logout, password changes and device management. */
 public final class LoginEndpoints {
@@ -34,6 +36,7 @@ public final class LoginEndpoints {
     private final ServerContext context;
     private final Accounts accounts;
     private final Devices devices;
+    private final ServiceSessions services;
     private final RateLimiter addressLimiter;
     private final RateLimiter addressFailureLimiter;
     private final RateLimiter userFailureLimiter;
@@ -41,7 +44,8 @@ public final class LoginEndpoints {
 
     private record FailureLimit(RateLimiter limiter, String key) {}
 
-    public LoginEndpoints(ServerContext context, Accounts accounts, Devices devices) {
+    public LoginEndpoints(ServerContext context, Accounts accounts, Devices devices, ServiceSessions services) {
+        this.services = services;
         this.context = context;
         this.accounts = accounts;
         this.devices = devices;
@@ -61,7 +65,11 @@ public final class LoginEndpoints {
     public void addRoutes(SessionRouter routes) {
         routes.getRouter().addRoute("GET", SessionRouter.PREFIX + "/login", _ -> {
             ObjectNode response = JsonFields.createObject();
-            response.putArray("flows").addObject().put("type", PASSWORD_TYPE);
+            ArrayNode flows = response.putArray("flows");
+            flows.addObject().put("type", PASSWORD_TYPE);
+            if (!context.config().client().applicationServices().isEmpty()) {
+                flows.addObject().put("type", ServiceSessions.LOGIN_TYPE);
+            }
             return Response.fromJson(response);
         });
         routes.getRouter().addAsyncRoute("POST", SessionRouter.PREFIX + "/login", this::logIn);
@@ -70,18 +78,21 @@ public final class LoginEndpoints {
                 "/account/whoami",
                 (_, session) -> Response.fromJson(JsonFields.createObject()
                         .put("user_id", session.userId())
-                        .put("device_id", session.deviceId())
+                        .setAll(
+                                session.service() == null
+                                        ? Map.of("device_id", StringNode.valueOf(session.deviceId()))
+                                        : Map.of())
                         .setAll(
                                 accounts.hasTemporaryPassword(session.userId())
                                         ? Map.of("org.dunmore.weft.temporary_password", BooleanNode.TRUE)
                                         : Map.of())));
         routes.addAsyncWriteRoute("POST", "/account/password", this::changePassword);
         routes.addRoute("POST", "/logout", (_, session) -> {
-            devices.deleteDevice(session.userId(), session.deviceId());
+            devices.deleteDevice(session.userId(), session.requireDevice().deviceId());
             return Response.EMPTY_OBJECT;
         });
         routes.addRoute("POST", "/logout/all", (_, session) -> {
-            devices.deleteAllDevices(session.userId());
+            devices.deleteAllDevices(session.requireDevice().userId());
             return Response.EMPTY_OBJECT;
         });
         addDeviceRoutes(routes);
@@ -110,9 +121,13 @@ public final class LoginEndpoints {
     }
 
     private CompletableFuture<Response> logIn(Request request) {
+        JsonFields body = JsonFields.parseBody(request);
+        if (body.getString("type").equals(ServiceSessions.LOGIN_TYPE)) {
+            return CompletableFuture.completedFuture(
+                    Response.fromJson(services.logIn(request, parseUserId(body), Devices.DeviceOptions.parse(body))));
+        }
         String addressId = getAddressId(request);
         addressLimiter.acquirePermit(addressId);
-        JsonFields body = JsonFields.parseBody(request);
         if (!body.getString("type").equals(PASSWORD_TYPE)) {
             throw new MatrixException(400, "M_UNKNOWN", "type must be " + PASSWORD_TYPE);
         }

@@ -24,9 +24,16 @@ public final class RegistrationEndpoints {
     private final Accounts accounts;
     private final Devices devices;
     private final RegistrationTokens tokens;
+    private final ServiceSessions services;
     private final RateLimiter addressLimiter;
 
-    public RegistrationEndpoints(ServerContext context, Accounts accounts, Devices devices, RegistrationTokens tokens) {
+    public RegistrationEndpoints(
+            ServerContext context,
+            Accounts accounts,
+            Devices devices,
+            RegistrationTokens tokens,
+            ServiceSessions services) {
+        this.services = services;
         this.context = context;
         this.accounts = accounts;
         this.devices = devices;
@@ -50,13 +57,17 @@ public final class RegistrationEndpoints {
     }
 
     private CompletableFuture<Response> registerUser(Request request) {
+        JsonFields body = JsonFields.parseBody(request);
+        if (ServiceSessions.LOGIN_TYPE.equals(body.findString("type"))) {
+            return CompletableFuture.completedFuture(Response.fromJson(services.registerUser(request, body)));
+        }
         admitRequest(request);
         String kind = request.findQueryParameter("kind");
         if (kind != null && !kind.equals("user")) {
             throw MatrixException.createForbiddenError(
                     "query parameter kind must be user; this server has no guest accounts");
         }
-        JsonFields body = JsonFields.parseBody(request);
+
         String userId = accounts.toUserId(body.getString("username", Secrets.createToken(8)));
         accounts.requireRegistrable(userId);
         boolean isOpen = context.config().client().registration() == ServerConfig.Registration.OPEN;

@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.RateLimiter;
+import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -29,11 +30,14 @@ public final class SessionRouter {
     private final Router router;
     private final Devices devices;
     private final Accounts accounts;
+    private final ServiceSessions services;
     private final RateLimiter writeLimiter;
     private final RateLimiter bulkEventLimiter;
 
-    public SessionRouter(ServerContext context, Router router, Devices devices, Accounts accounts) {
+    public SessionRouter(
+            ServerContext context, Router router, Devices devices, Accounts accounts, ServiceSessions services) {
         this.accounts = accounts;
+        this.services = services;
         this.context = context;
         this.router = router;
         this.devices = devices;
@@ -53,17 +57,19 @@ public final class SessionRouter {
     }
 
     public Session authenticateRequest(Request request) {
-        return devices.authenticateRequest(request);
+        Session session = services.findSession(request);
+        return session != null ? session : devices.authenticateRequest(request);
     }
 
     /** Throws {@link MatrixException} if the access token with {@code tokenHash} has been revoked. */
     public void requireValidToken(String tokenHash) {
-        var _ = devices.getSession(tokenHash);
+        if (!services.validateSession(tokenHash)) {
+            var _ = devices.getSession(tokenHash);
+        }
     }
 
     public void addRoute(String method, String pattern, BiFunction<Request, Session, Response> handler) {
-        router.addRoute(
-                method, PREFIX + pattern, request -> handler.apply(request, devices.authenticateRequest(request)));
+        router.addRoute(method, PREFIX + pattern, request -> handler.apply(request, authenticateRequest(request)));
     }
 
     public void addAsyncRoute(
@@ -75,7 +81,7 @@ public final class SessionRouter {
     public Router.AsyncHandler wrapHandler(BiFunction<Request, Session, CompletableFuture<Response>> handler) {
         Map<String, Integer> pendingCountsByUser = new HashMap<>();
         return request -> {
-            Session session = devices.authenticateRequest(request);
+            Session session = authenticateRequest(request);
             String userId = session.userId();
             if (pendingCountsByUser.getOrDefault(userId, 0) >= MAX_PENDING_REQUESTS_PER_ROUTE) {
                 throw MatrixException.createLimitExceededError(
@@ -108,7 +114,9 @@ public final class SessionRouter {
     /** Throws {@link MatrixException} if the disk is full or the user has exceeded the rate limit. */
     public void admitWrite(Session session) {
         ClientErrors.requireStorage(context);
-        writeLimiter.acquirePermit(session.userId());
+        if (isRateLimited(session)) {
+            writeLimiter.acquirePermit(session.userId());
+        }
     }
 
     /** Throws {@link MatrixException} while the user has a temporary password. */
@@ -121,14 +129,29 @@ public final class SessionRouter {
 
     /** Throws {@link MatrixException} unless the user may write {@code eventCount} events with one request. */
     public void admitBulkEvents(Session session, int eventCount) {
-        if (eventCount > 0) {
+        if (eventCount > 0 && isRateLimited(session)) {
             bulkEventLimiter.acquirePermits(session.userId(), eventCount);
+        }
+    }
+
+    private boolean isRateLimited(Session session) {
+        ApplicationService service = session.service();
+        return service == null
+                || (service.isRateLimited() && !session.userId().equals(service.getSenderId(context.serverName())));
+    }
+
+    /** Returns whether {@code request} has a valid {@code as_token}. */
+    public boolean isFromService(Request request) {
+        try {
+            return services.findSession(request) != null;
+        } catch (MatrixException _) {
+            return false;
         }
     }
 
     private String identifyClient(Request request) {
         try {
-            return devices.authenticateRequest(request).userId();
+            return authenticateRequest(request).userId();
         } catch (MatrixException _) {
             return request.getAddressId(context.config().client().trustedProxies());
         }

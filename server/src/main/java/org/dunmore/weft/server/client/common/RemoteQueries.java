@@ -4,16 +4,26 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** JSON requests between servers, for data that one server owns. docs/reference/client-api.md lists the query types. */
 public final class RemoteQueries {
+    /** The error of a handler whose answer is not ready. The asking server repeats the query. */
+    private static final String PENDING_CODE = "M_LIMIT_EXCEEDED";
+
+    private static final long MIN_REPEAT_MILLIS = 250;
+
+    /** The delays double, so they add up to about twice this. */
+    private static final long MAX_REPEAT_MILLIS = 8000;
+
     private final ServerContext context;
     private final Map<String, Function<JsonFields, ObjectNode>> handlers = new HashMap<>();
 
@@ -45,10 +55,8 @@ public final class RemoteQueries {
             return CompletableFuture.completedFuture(
                     resultParser.apply(new JsonFields(runQuery(serverName, arguments))));
         }
-        return context.gateway()
-                .sendQuery(serverName, JsonFields.serializeValue(arguments))
-                .thenApply(response -> {
-                    ObjectNode result = Json.parseObject(response);
+        return askPeer(serverName, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
+                .thenApply(result -> {
                     if (result != null && result.has("errcode")) {
                         throw MatrixException.createNotFoundError(serverName + " has no such " + type);
                     }
@@ -61,6 +69,25 @@ public final class RemoteQueries {
                     }
                     throw new MatrixException(502, "M_UNKNOWN", serverName + " sent a malformed " + type);
                 });
+    }
+
+    public static MatrixException createPendingError() {
+        return new MatrixException(429, PENDING_CODE, "the answer is not ready; retry later");
+    }
+
+    private CompletableFuture<@Nullable ObjectNode> askPeer(String serverName, byte[] request, long repeatMillis) {
+        return context.gateway().sendQuery(serverName, request).thenCompose(response -> {
+            ObjectNode result = Json.parseObject(response);
+            if (result == null || !PENDING_CODE.equals(result.path("errcode").stringValue(""))) {
+                return CompletableFuture.completedFuture(result);
+            }
+            if (repeatMillis > MAX_REPEAT_MILLIS) {
+                throw new MatrixException(502, "M_UNKNOWN", serverName + " has no answer yet; retry later");
+            }
+            CompletableFuture<Void> timer = new CompletableFuture<>();
+            var _ = context.eventLoop().schedule(() -> timer.complete(null), repeatMillis, TimeUnit.MILLISECONDS);
+            return timer.thenCompose(_ -> askPeer(serverName, request, 2 * repeatMillis));
+        });
     }
 
     private ObjectNode answerPeer(String origin, byte[] request) {

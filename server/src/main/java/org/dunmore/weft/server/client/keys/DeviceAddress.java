@@ -8,7 +8,7 @@ import org.dunmore.weft.server.client.account.Session;
 /** One device of one user. */
 record DeviceAddress(String userId, String deviceId) {
     static DeviceAddress fromSession(Session session) {
-        return new DeviceAddress(session.userId(), session.deviceId());
+        return new DeviceAddress(session.userId(), session.requireDevice().deviceId());
     }
 
     static DeviceAddress read(ByteReader reader) {

@@ -1,17 +1,16 @@
 package org.dunmore.weft.server.client.pusher;
 
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.OutboundHttp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,15 +19,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class PushGateway {
     private static final Logger LOG = LoggerFactory.getLogger(PushGateway.class);
     private static final int MAX_CONCURRENT_REQUESTS = 16;
-    private static final int MAX_RESPONSE_BYTES = 16 << 10;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final double WARNINGS_PER_SECOND = 1.0 / 60;
-
-    /** It follows no redirect, which could lead to an address that the operator has not allowed. */
-    private static final HttpClient CLIENT = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NEVER)
-            .build();
 
     enum Result {
         FINISHED,
@@ -75,16 +67,13 @@ final class PushGateway {
     }
 
     private CompletableFuture<HttpResponse<byte[]>> sendBytes(byte[] body) {
-        CompletableFuture<HttpResponse<byte[]>> response = CLIENT.sendAsync(
+        return OutboundHttp.sendRequest(
                 HttpRequest.newBuilder(URI.create(url))
                         .header("Content-Type", "application/json")
                         .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                         .build(),
-                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
-        // The request's own timeout would end with the response's headers.
-        var timer =
-                context.eventLoop().schedule(() -> response.cancel(true), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-        return response.whenComplete((_, _) -> timer.cancel(false));
+                TIMEOUT,
+                context.eventLoop());
     }
 
     private PushGateway.Result readResult(HttpResponse<byte[]> response, String pushKey) {

@@ -39,8 +39,8 @@ record PusherEndpoints(Pushers pushers) {
             return Response.EMPTY_OBJECT;
         }
         boolean keepsOtherUsers = body.getBoolean("append", false);
-        pushers.putPusher(
-                new Pusher(session.userId(), session.deviceId(), session.deviceNumber(), parseSettings(body)));
+        pushers.putPusher(new Pusher(
+                session.userId(), session.requireDevice().deviceId(), session.deviceNumber(), parseSettings(body)));
         if (!keepsOtherUsers) {
             pushers.deleteOtherUsersPushers(key);
         }

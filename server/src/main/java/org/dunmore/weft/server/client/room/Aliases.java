@@ -20,6 +20,7 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.appservice.ServiceAliases;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.RemoteQueries;
@@ -43,42 +44,51 @@ public final class Aliases {
     private final ServerContext context;
     private final RoomAccess rooms;
     private final RemoteQueries queries;
+    private final ServiceAliases serviceAliases;
     private final JsonTable aliases;
     private final JsonTable aliasesByRoom;
     private final KnownAliases knownAliases;
 
-    public Aliases(ServerContext context, RoomAccess rooms, RemoteQueries queries, Function<Room, RoomView> views) {
+    public Aliases(
+            ServerContext context,
+            RoomAccess rooms,
+            RemoteQueries queries,
+            ServiceAliases serviceAliases,
+            Function<Room, RoomView> views) {
+        this.serviceAliases = serviceAliases;
         this.context = context;
         this.rooms = rooms;
         this.queries = queries;
         aliases = new JsonTable(context.store(), Table.ALIASES);
         aliasesByRoom = new JsonTable(context.store(), Table.ROOM_ALIASES);
         knownAliases = new KnownAliases(context, new UpgradeLinks(context.rooms(), views));
-        queries.addHandler(QUERY_TYPE, query -> resolveLocalAlias(query.getString("alias")));
+        queries.addHandler(QUERY_TYPE, query -> answerQuery(requireAlias(query.getString("alias"))));
     }
 
     public void addRoutes(SessionRouter routes) {
         Router.AsyncHandler remoteHandler = routes.wrapHandler((request, _) -> getAlias(request));
         routes.getRouter().addAsyncRoute("GET", SessionRouter.PREFIX + "/directory/room/{alias}", request -> {
-            boolean isLocalAlias = isLocal(requireAlias(request.getPathParameter("alias")));
-            return isLocalAlias ? getAlias(request) : remoteHandler.handleRequest(request);
+            String alias = requireAlias(request.getPathParameter("alias"));
+            if (!isLocal(alias)) {
+                return remoteHandler.handleRequest(request);
+            }
+            // A service may look an alias up while it answers the query for that alias.
+            return routes.isFromService(request)
+                    ? CompletableFuture.completedFuture(Response.fromJson(resolveLocalAlias(alias)))
+                    : getAlias(request);
         });
         routes.addWriteRoute("PUT", "/directory/room/{alias}", this::createAlias);
         routes.addWriteRoute("DELETE", "/directory/room/{alias}", this::deleteAlias);
         routes.addRoute("GET", "/rooms/{roomId}/aliases", (request, session) -> {
             Room room = rooms.getReadableRoom(RoomAccess.parseRoomId(request), session.userId());
-            return Response.fromJson(Map.of(
-                    "aliases",
-                    listIndexRows(room.getId()).stream()
-                            .map(entry -> entry.get("alias"))
-                            .toList()));
+            return Response.fromJson(Map.of("aliases", listAliases(room.getId())));
         });
     }
 
     /** Asks the server of {@code alias}. While that is unreachable, an alias that it has confirmed is resolved here. */
     CompletableFuture<ResolvedAlias> resolveAlias(String alias) {
         return isLocal(requireAlias(alias))
-                ? queryAlias(alias)
+                ? awaitCreation(alias).thenCompose(_ -> queryAlias(alias))
                 : knownAliases
                         .listClaimingRooms(alias)
                         .thenCompose(claimingRooms -> claimingRooms.isEmpty()
@@ -142,10 +152,7 @@ public final class Aliases {
 
     /** Points this server's aliases of {@code roomId} that match {@code filter} to {@code destinationId}, and returns them. */
     List<String> moveAliases(RoomId roomId, RoomId destinationId, Predicate<String> filter) {
-        List<String> movedAliases = listIndexRows(roomId).stream()
-                .map(row -> row.get("alias").stringValue())
-                .filter(filter)
-                .toList();
+        List<String> movedAliases = listAliases(roomId).stream().filter(filter).toList();
         for (String alias : movedAliases) {
             aliasesByRoom.delete(roomId.toString(), alias);
             storeAlias(alias, destinationId, getEntry(alias).get("creator").stringValue());
@@ -196,6 +203,7 @@ public final class Aliases {
         if (isTaken(alias)) {
             throw new MatrixException(409, "M_UNKNOWN", "alias " + alias + " already exists");
         }
+        requireNamespace(session, alias);
         RoomId roomId;
         try {
             roomId = RoomId.parse(JsonFields.parseBody(request).getString("room_id"));
@@ -211,6 +219,7 @@ public final class Aliases {
     private Response deleteAlias(Request request, Session session) {
         String alias = request.getPathParameter("alias");
         ObjectNode entry = getEntry(alias);
+        requireNamespace(session, alias);
         if (!entry.get("creator").stringValue().equals(session.userId())
                 && !canManageAddresses(getRoom(entry), session.userId())) {
             throw MatrixException.createForbiddenError(
@@ -219,6 +228,25 @@ public final class Aliases {
         aliases.delete(alias);
         aliasesByRoom.delete(entry.get("room_id").stringValue(), alias);
         return Response.EMPTY_OBJECT;
+    }
+
+    private CompletableFuture<Void> awaitCreation(String alias) {
+        return isLocal(alias) && !aliases.contains(alias)
+                ? serviceAliases.requestAlias(alias)
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** A peer's query cannot wait, so the peer repeats it while an application service creates {@code alias}. */
+    private ObjectNode answerQuery(String alias) {
+        if (!awaitCreation(alias).isDone()) {
+            throw RemoteQueries.createPendingError();
+        }
+        return resolveLocalAlias(alias);
+    }
+
+    /** Throws {@link MatrixException} if the namespaces of application services keep {@code session} from writing {@code alias}. */
+    void requireNamespace(Session session, String alias) {
+        serviceAliases.requireNamespace(session.service(), alias);
     }
 
     private ObjectNode resolveLocalAlias(String alias) {
@@ -251,9 +279,10 @@ public final class Aliases {
     }
 
     /** Omits the aliases that a concurrent change has pointed to another room. */
-    private List<ObjectNode> listIndexRows(RoomId roomId) {
+    public List<String> listAliases(RoomId roomId) {
         return aliasesByRoom.list(roomId.toString()).stream()
-                .filter(row -> pointsToRoom(row.get("alias").stringValue(), roomId))
+                .map(row -> row.get("alias").stringValue())
+                .filter(alias -> pointsToRoom(alias, roomId))
                 .toList();
     }
 

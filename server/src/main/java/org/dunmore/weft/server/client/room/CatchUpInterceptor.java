@@ -40,6 +40,7 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     /** The endpoints whose responses depend on no stored room. Any other endpoint waits. */
     private static final Set<String> INDEPENDENT_ENDPOINTS = Set.of(
             "account",
+            "appservice",
             "capabilities",
             "createRoom",
             "delete_devices",

@@ -85,6 +85,9 @@ public final class CreateRoomEndpoint {
         if (alias != null && aliases.isTaken(alias)) {
             throw new MatrixException(400, "M_ROOM_IN_USE", "alias " + alias + " already exists");
         }
+        if (alias != null) {
+            aliases.requireNamespace(session, alias);
+        }
         List<EventBody> events = RoomPlan.planEvents(
                 session.userId(),
                 body,

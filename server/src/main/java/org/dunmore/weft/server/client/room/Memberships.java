@@ -56,7 +56,7 @@ public final class Memberships {
         forgottenRooms = new ForgottenRooms(context);
         new LegacyDeclines(context, rooms).addHandler(queries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
-        context.gateway().setAccountPredicate(accounts::canBeMember);
+        context.gateway().setAccountPredicate(accounts::canBeInvited);
         new DeactivatedMembers(context, accounts, this).startSweeps();
     }
 
@@ -227,7 +227,7 @@ public final class Memberships {
             throw MatrixException.createForbiddenError(
                     "m.federate is false in this room, and user " + userId + " belongs to another server");
         }
-        if (isLocal && !accounts.canBeMember(userId)) {
+        if (isLocal && !accounts.canBeInvited(userId)) {
             throw MatrixException.createInvalidParameterError("user " + userId + " does not exist or is deactivated");
         }
         inviteeServers.requireVersionSupport(userId, version);

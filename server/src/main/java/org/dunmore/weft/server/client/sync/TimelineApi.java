@@ -7,6 +7,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.Retractions;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.server.ServerContext;
@@ -157,6 +158,11 @@ public final class TimelineApi {
 
     public TimelineServices getServices() {
         return services;
+    }
+
+    /** Continues the search for the retractions of {@code room} by one slice, and returns their list. */
+    public Retractions searchRetractions(Room room) {
+        return registry.searchRetractions(registry.getRoom(room.getNumber()));
     }
 
     public MessageIndex getMessageIndex(Room room) {

@@ -1,0 +1,208 @@
+package org.dunmore.weft.server.client.appservice;
+
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.ToIntFunction;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.view.Retractions;
+import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.federation.recovery.RecoveryGate;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.render.EventRenderer;
+import org.dunmore.weft.server.client.render.JsonOutput;
+import org.dunmore.weft.server.client.sync.TimelineApi;
+import org.dunmore.weft.server.config.ApplicationService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one service's transactions from the rooms. The log is the queue: nothing is copied while the service is down, and
+ * each attempt renders the events anew, so it has no text that was redacted meanwhile.
+ */
+final class RoomTransactions {
+    private static final int RENDERED_EVENT_BYTES = 512;
+
+    private final ServerContext context;
+    private final TimelineApi timeline;
+    private final EventSelector selector;
+    private final InviteTransactions invites;
+    private final AcknowledgedTips tips;
+    private final TransactionCursors logCursors;
+    private final TransactionCursors retractionCursors;
+
+    RoomTransactions(
+            ServerContext context,
+            ApplicationService service,
+            TimelineApi timeline,
+            EventSelector selector,
+            InviteTransactions invites) {
+        this.context = context;
+        this.timeline = timeline;
+        this.selector = selector;
+        this.invites = invites;
+        tips = new AcknowledgedTips(context, service);
+        // With tips, the service is not new: the cursors were lost.
+        logCursors = new TransactionCursors(
+                context,
+                "events " + service.id(),
+                room -> tips.listEventIds(room).isEmpty() ? room.getLength() : 0,
+                Room::getLength);
+        ToIntFunction<Room> retractionCounts = room -> Retractions.readCount(context.store(), room);
+        retractionCursors =
+                new TransactionCursors(context, "retractions " + service.id(), retractionCounts, retractionCounts);
+    }
+
+    TransactionSource getSource(Room room) {
+        return new RoomSource(this, room);
+    }
+
+    private record RoomSource(RoomTransactions transactions, Room room) implements TransactionSource {
+        @Override
+        public @Nullable Transaction readTransaction() {
+            return room.isDeleted() ? null : transactions.readTransaction(room);
+        }
+
+        @Override
+        public boolean isBlocked() {
+            return !room.isDeleted() && transactions.isReturning(room);
+        }
+
+        @Override
+        public boolean hasOpenTransaction() {
+            return transactions.logCursors.hasOpenTransaction(room)
+                    || transactions.retractionCursors.hasOpenTransaction(room);
+        }
+    }
+
+    /** Returns whether lost events of {@code room} are returning, of which the acknowledged ones cannot be recognized yet. */
+    private boolean isReturning(Room room) {
+        RecoveryGate recovery = context.gateway().getRecovery();
+        if (!recovery.isServing(room.getId()) || room.awaitsOwnEvents()) {
+            return true;
+        }
+        boolean areRecordsReturning = context.gateway().getServerLog().hasUnreturnedRecords();
+        if (!areRecordsReturning && !recovery.isLossSuspected()) {
+            return false;
+        }
+        List<EventId> tipIds = tips.listEventIds(room);
+        return tipIds.isEmpty()
+                ? areRecordsReturning && recovery.mayLackEvents(room.getId())
+                : tipIds.stream().anyMatch(id -> room.findPosition(id) < 0)
+                        && (areRecordsReturning
+                                || recovery.isIncomplete(room.getId())
+                                || context.gateway().hasPendingEvents(room.getId()));
+    }
+
+    private @Nullable Transaction readTransaction(Room room) {
+        RoomView view = timeline.getView(room);
+        BiPredicate<StoredEvent, EventBody> filter = selector.createFilter(view);
+        if (filter == null) {
+            logCursors.setPosition(room, room.getLength());
+            retractionCursors.setPosition(room, view.getRetractions().getCount());
+            return null;
+        }
+        Retractions retractions = timeline.searchRetractions(room);
+        Reader reader = new Reader(view, filter);
+        if (logCursors.hasOpenTransaction(room)) {
+            return reader.readEvents();
+        }
+        if (retractionCursors.getPosition(room) < retractions.getCount()) {
+            return reader.readRetractions(retractions);
+        }
+        // A cursor that passed a lifted event ahead of its retraction would send that event twice.
+        if (logCursors.getPosition(room) < room.getLength() && !retractions.isLiftPending()) {
+            return reader.readEvents();
+        }
+        return retractions.isSearchPending() ? new Transaction() : null;
+    }
+
+    /** Fills one transaction. */
+    private final class Reader {
+        private final RoomView view;
+        private final Room room;
+        private final BiPredicate<StoredEvent, EventBody> filter;
+        private final int expiredEndPosition;
+        private final Transaction transaction = new Transaction();
+
+        Reader(RoomView view, BiPredicate<StoredEvent, EventBody> filter) {
+            this.view = view;
+            this.filter = filter;
+            room = view.getRoom();
+            expiredEndPosition = view.getAccess("").getExpiredEndPosition();
+        }
+
+        Transaction readEvents() {
+            int startPosition = logCursors.getPosition(room);
+            List<Integer> tipPositions = tips.listEventIds(room).stream()
+                    .map(room::findPosition)
+                    .filter(position -> position >= startPosition)
+                    .toList();
+            int endPosition = logCursors.readEntries(room, room.getLength(), transaction, position -> {
+                StoredEvent event = room.getEvent(position);
+                transaction.addIdInput(event.getId());
+                if (tipPositions.stream().noneMatch(tipPosition -> view.isInPast(event, tipPosition))) {
+                    addEvent(event);
+                }
+            });
+            return transaction.setAcknowledgement(() -> {
+                if (!room.isDeleted()) {
+                    logCursors.setPosition(room, endPosition);
+                    if (!transaction.isEmpty()) {
+                        tips.addEvents(room, startPosition, endPosition);
+                    }
+                }
+            });
+        }
+
+        Transaction readRetractions(Retractions retractions) {
+            int endIndex = retractionCursors.readEntries(room, retractions.getCount(), transaction, index -> {
+                Retractions.Retraction retraction = retractions.getRetraction(index);
+                StoredEvent target = room.getEvent(retraction.targetPosition());
+                transaction.addIdInput(index);
+                transaction.addIdInput(target.getId());
+                if (target.getPosition() >= logCursors.getPosition(room)) {
+                    return;
+                }
+                if (retraction.kind() != Retractions.Kind.REDACTION) {
+                    addEvent(target);
+                } else if (!view.isShownInFull(target.getPosition()) && filter.test(target, target.getLocalBody())) {
+                    transaction.addEvent(
+                            room.getId(),
+                            EventRenderer.renderRetraction(target, room.getEvent(retraction.causePosition()))
+                                    .json());
+                }
+            });
+            return transaction.setAcknowledgement(() -> {
+                if (!room.isDeleted()) {
+                    retractionCursors.setPosition(room, endIndex);
+                }
+            });
+        }
+
+        private void addEvent(StoredEvent event) {
+            if ((event.getPosition() < expiredEndPosition && !event.isState())
+                    || invites.isAcknowledged(event.getId())) {
+                return;
+            }
+            ViewDependencies dependencies = view.createDependencies();
+            ShownEvent shown = view.showEvent(event.getPosition(), dependencies);
+            if (shown == null || !filter.test(event, shown.localBody())) {
+                return;
+            }
+            JsonOutput output = new JsonOutput(RENDERED_EVENT_BYTES);
+            EventRenderer.writeEvent(view, shown, dependencies, output);
+            transaction.addEvent(room.getId(), output.getBytes().toByteArray());
+            String stateKey = shown.localBody().stateKey();
+            if (stateKey != null
+                    && selector.ownsUser(stateKey)
+                    && room.getCurrentState().getMembership(stateKey) == Membership.INVITE) {
+                transaction.addInvitee(stateKey);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package org.dunmore.weft.server.client.appservice;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.common.RemoteQueries;
+import org.dunmore.weft.server.config.ApplicationService;
+import org.dunmore.weft.server.http.MatrixException;
+import org.jspecify.annotations.Nullable;
+
+/** Enforces the services' namespaces of aliases, and asks a service to create an unknown alias in its namespace. */
+public final class ServiceAliases {
+    private static final int MAX_QUERY_COUNT = 64;
+
+    /** Exceeds the interval at which another server repeats its query, so that it gets the outcome. */
+    private static final long OUTCOME_MILLIS = 10_000;
+
+    private static final int MAX_OUTCOME_COUNT = 1024;
+
+    private final ServerContext context;
+    private final Map<String, CompletableFuture<Void>> runningQueries = new HashMap<>();
+    private final Map<String, Outcome> outcomes = new LruMap<>(MAX_OUTCOME_COUNT);
+
+    private record Outcome(long expiryMillis, CompletableFuture<Void> query) {}
+
+    public ServiceAliases(ServerContext context) {
+        this.context = context;
+    }
+
+    /** Throws {@link MatrixException} unless {@code requester}, which is null for an ordinary user, may create or delete {@code alias}. */
+    public void requireNamespace(@Nullable ApplicationService requester, String alias) {
+        if (requester != null && !requester.aliases().containsId(alias)) {
+            throw MatrixException.createExclusiveError("alias " + alias + " is not in the namespace of " + requester);
+        }
+        for (ApplicationService service : context.config().client().applicationServices()) {
+            if (!service.equals(requester) && service.aliases().reservesId(alias)) {
+                throw MatrixException.createExclusiveError("alias " + alias + " is reserved for " + service);
+            }
+        }
+    }
+
+    /** Completes when the services whose namespace has the unknown {@code alias} have answered, and fails if one has not. */
+    public CompletableFuture<Void> requestAlias(String alias) {
+        Outcome outcome = outcomes.get(alias);
+        if (outcome != null && context.time().getMonotonicMillis() < outcome.expiryMillis) {
+            return outcome.query;
+        }
+        List<ApplicationService> services = context.config().client().applicationServices().stream()
+                .filter(service -> service.url() != null && service.aliases().containsId(alias))
+                .toList();
+        if (services.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> query = runningQueries.get(alias);
+        return query != null ? query : startQuery(alias, services);
+    }
+
+    private CompletableFuture<Void> startQuery(String alias, List<ApplicationService> services) {
+        if (runningQueries.size() >= MAX_QUERY_COUNT) {
+            throw RemoteQueries.createPendingError();
+        }
+        CompletableFuture<Void> query = new CompletableFuture<>();
+        runningQueries.put(alias, query);
+        var _ = CompletableFuture.allOf(services.stream()
+                        .map(service -> new ServiceClient(service, context.eventLoop()).queryAlias(alias))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> {
+                    runningQueries.remove(alias);
+                    outcomes.put(alias, new Outcome(context.time().getMonotonicMillis() + OUTCOME_MILLIS, query));
+                    if (failure == null) {
+                        query.complete(null);
+                    } else {
+                        query.completeExceptionally(new MatrixException(
+                                502, "M_UNKNOWN", "the application service of alias " + alias + " does not answer"));
+                    }
+                });
+        return query;
+    }
+}

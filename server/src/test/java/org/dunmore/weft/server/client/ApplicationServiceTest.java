@@ -1,0 +1,363 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.dunmore.weft.server.config.ApplicationService;
+import org.dunmore.weft.server.config.ServerConfig;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class ApplicationServiceTest {
+    private static final String SERVICE_TOKEN = "token-of-the-service";
+    private static final String SERVER_TOKEN = "token-of-the-server";
+    private static final String PHONE_ID = "@sms_1:a.test";
+    private static final String AS_PHONE = "?user_id=" + PHONE_ID;
+    private static final String PING_PATH = "/_matrix/client/v1/appservice/sms/ping";
+
+    private final ApiFixture server = new ApiFixture("a.test");
+    private final ApiFixture remoteServer = new ApiFixture("b.test");
+    private final User amal = server.registerUser("amal");
+    private final User cy = remoteServer.registerUser("cy");
+    private final User bridge = server.new User("@sms:a.test", SERVICE_TOKEN);
+    private final String roomId = amal.createRoom("{'preset':'public_chat'}");
+    private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
+    private final List<String> queries = new CopyOnWriteArrayList<>();
+    private volatile int serviceStatus = 200;
+    private HttpServer service;
+
+    private record Attempt(String id, int status, List<JsonNode> events) {}
+
+    @BeforeEach
+    void startService() throws IOException, InterruptedException {
+        service = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/_matrix/app/v1/", this::handleRequest);
+        service.start();
+        server.applicationServices = List.of(new ApplicationService(
+                "sms",
+                "http://127.0.0.1:" + service.getAddress().getPort(),
+                SERVICE_TOKEN,
+                SERVER_TOKEN,
+                "sms",
+                true,
+                createNamespace("@sms_"),
+                createNamespace("#sms_"),
+                createNamespace("!none")));
+        ApiFixture.runOnLoop(server::restartServer);
+        amal.sendText(roomId, "before the join").assertOk();
+        registerUser("sms_1").assertOk();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        assertThat(takeTextsUntil(amal, "ready")).containsExactly("m.room.member", "ready");
+    }
+
+    @AfterEach
+    void stopService() {
+        ApiFixture.runOnLoop(() -> server.storageAvailable = false);
+        service.stop(0);
+    }
+
+    @Test
+    void tokenActsOnlyAsRegisteredUsersOfTheNamespace() {
+        bridge.get("/account/whoami").assertBody("{'user_id':'@sms:a.test'}");
+        String path = "/rooms/" + roomId + "/send/m.room.message/1" + AS_PHONE;
+        String eventId = bridge.put(path, "{'body':'sms'}").getString("event_id");
+        ApiFixture.runOnLoop(server::restartServer);
+        assertThat(bridge.put(path, "{'body':'sms'}").getString("event_id")).isEqualTo(eventId);
+        assertThat(amal.get("/rooms/" + roomId + "/event/" + eventId).getString("sender"))
+                .isEqualTo(PHONE_ID);
+        assertThat(bridge.get("/sync" + AS_PHONE).assertOk().at("/rooms/join").propertyNames())
+                .containsExactly(roomId);
+
+        for (String userId : List.of(amal.id, "@sms_2:a.test", "@sms_1:b.test", "")) {
+            bridge.get("/account/whoami?user_id=" + userId).assertError(403, "M_FORBIDDEN");
+        }
+        assertThat(amal.get("/account/whoami" + AS_PHONE).getString("user_id")).isEqualTo(amal.id);
+        for (String devicePath : List.of("/keys/upload", "/logout", "/logout/all")) {
+            bridge.post(devicePath, "{}").assertError(403, "M_FORBIDDEN");
+        }
+        ApiFixture.runOnLoop(() -> server.api.getAccounts().suspendUser("sms_1"));
+        bridge.get("/account/whoami" + AS_PHONE).assertError(403, "M_USER_SUSPENDED");
+    }
+
+    @Test
+    void namespacesLimitRegistrationsLoginsAndAliases() {
+        ApiFixture.runOnLoop(() -> server.restartServer(ServerConfig.Registration.CLOSED, true));
+        for (int index = 2; index < 100; index++) {
+            registerUser("sms_" + index).assertOk();
+        }
+        registerUser("sms_1").assertError(400, "M_USER_IN_USE");
+        registerUser("other").assertError(400, "M_EXCLUSIVE");
+        String login = "{'type':'m.login.application_service','identifier':{'type':'m.id.user','user':'%s'}}";
+        assertThat(server.toUser(bridge.post("/login", login.formatted("sms")))
+                        .get("/account/whoami")
+                        .getString("device_id"))
+                .isNotEmpty();
+        bridge.post("/login", login.formatted("amal")).assertError(400, "M_EXCLUSIVE");
+        amal.post("/login", login.formatted("sms_1")).assertError(401, "M_UNKNOWN_TOKEN");
+        server.getAnonymousUser().post("/login", login.formatted("sms_1")).assertError(401, "M_MISSING_TOKEN");
+
+        ApiFixture.runOnLoop(server::restartServer);
+        server.getAnonymousUser().post("/register", "{'username':'SMS_100'}").assertError(400, "M_EXCLUSIVE");
+        amal.post("/createRoom", "{'room_alias_name':'sms_1'}").assertError(400, "M_EXCLUSIVE");
+        String target = "{'room_id':'" + roomId + "'}";
+        amal.put("/directory/room/#sms_1:a.test", target).assertError(400, "M_EXCLUSIVE");
+        bridge.put("/directory/room/#other:a.test" + AS_PHONE, target).assertError(400, "M_EXCLUSIVE");
+        bridge.put("/directory/room/#sms_1:a.test" + AS_PHONE, target).assertOk();
+        amal.delete("/directory/room/#sms_1:a.test", "").assertError(400, "M_EXCLUSIVE");
+    }
+
+    @Test
+    void serviceGetsOnlyTheEventsOfItsMemberships() throws InterruptedException {
+        serviceStatus = 503;
+        amal.sendText(amal.createRoom("{}"), "other room").assertOk();
+        for (String text : List.of("first", "second")) {
+            amal.sendText(roomId, text).assertOk();
+            bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+            amal.sendText(roomId, "absent").assertOk();
+            bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        }
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last"))
+                .filteredOn(text -> !text.equals("m.room.member"))
+                .containsExactly("first", "second", "last");
+    }
+
+    @Test
+    void retryAfterARestartHasTheSameIdAndNoRedactedText() throws InterruptedException {
+        serviceStatus = 500;
+        String eventId = amal.sendText(roomId, "secret").getString("event_id");
+        Attempt first = takeAttempt();
+        amal.put("/rooms/" + roomId + "/redact/" + eventId + "/1", "{}").assertOk();
+        ApiFixture.runOnLoop(server::restartServer);
+        serviceStatus = 200;
+
+        Attempt retry = takeAcceptedAttempt();
+        assertThat(retry.id).isEqualTo(first.id);
+        assertThat(retry.events).singleElement().satisfies(event -> {
+            assertThat(event.get("event_id").stringValue()).isEqualTo(eventId);
+            assertThat(event.get("content")).isEmpty();
+        });
+        assertThat(takeTextsUntil(amal, "last")).containsExactly("m.room.redaction", "last");
+    }
+
+    @Test
+    void gapArrivesInOrderEvenIfItIsConcurrentWithTheJoin() throws InterruptedException {
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        joinRemoteUser();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        takeTextsUntil(amal, "split");
+        List<String> texts =
+                IntStream.range(0, 1500).mapToObj(index -> "text " + index).toList();
+        texts.forEach(text -> cy.sendText(roomId, text).assertOk());
+        server.pullFrom(remoteServer, roomId);
+
+        assertThat(takeTextsUntil(texts.getLast())).isEqualTo(texts);
+    }
+
+    @Test
+    void lateSealRetractsAMessageAndHidesLaterOnes() throws InterruptedException {
+        joinRemoteUser();
+        takeTextsUntil(amal, "joined");
+        String sealedId = cy.sendText(roomId, "spam").getString("event_id");
+        ApiFixture moderatorSide = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        server.pullFrom(remoteServer, roomId);
+        takeTextsUntil("spam");
+        moderatorSide.new User(amal.id, amal.accessToken)
+                .put("/rooms/" + roomId + "/state/org.dunmore.weft.seal/user:" + cy.id, "{'sealed':true}")
+                .assertOk();
+        server.pullFrom(moderatorSide, roomId);
+
+        List<JsonNode> events = new ArrayList<>();
+        while (events.size() < 2) {
+            events.addAll(takeAcceptedAttempt().events);
+        }
+        assertThat(events)
+                .extracting(event -> event.path("redacts").stringValue("seal"))
+                .containsExactlyInAnyOrder(sealedId, "seal");
+        cy.sendText(roomId, "more spam").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        assertThat(takeTextsUntil(amal, "last")).containsExactly("last");
+    }
+
+    @Test
+    void liftOfAProvisionalSealDeliversTheOmittedMessage() throws InterruptedException {
+        joinRemoteUser();
+        String sealPath = "/rooms/" + roomId + "/state/org.dunmore.weft.seal/user:" + cy.id;
+        amal.put(sealPath, "{'sealed':true,'automatic':true,'final':false}").assertOk();
+        takeTextsUntil(amal, "sealed");
+        cy.sendText(roomId, "omitted").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        assertThat(takeTextsUntil(amal, "passed")).containsExactly("passed");
+
+        amal.put(sealPath, "{'sealed':false}").assertOk();
+        assertThat(takeTextsUntil(amal, "last")).containsExactly("omitted", "org.dunmore.weft.seal", "last");
+    }
+
+    @Test
+    void oldOrLostCursorsRepeatNoAcknowledgedEvent() throws InterruptedException {
+        for (boolean hasOldCursors : List.of(true, false)) {
+            MemoryStore oldData = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))
+                    .join();
+            takeTextsUntil(amal, "acknowledged");
+            serviceStatus = 503;
+            amal.sendText(roomId, "pending").assertOk();
+            takeAttempt();
+            ApiFixture.runOnLoop(() -> {
+                server.store.listKeys(Table.FEED_CURSORS.createKey()).forEach(server.store::delete);
+                if (hasOldCursors) {
+                    oldData.listKeys(Table.FEED_CURSORS.createKey())
+                            .forEach(key -> server.store.put(key, oldData.get(key)));
+                }
+                server.restartServer();
+            });
+            serviceStatus = 200;
+
+            assertThat(takeTextsUntil(amal, "last")).containsExactly("pending", "last");
+        }
+    }
+
+    @Test
+    void inviteOfAnUnknownUserFollowsAQuery() throws InterruptedException {
+        amal.changeMembership(roomId, "invite", "@sms_2:a.test").assertOk();
+
+        assertThat(takeAcceptedAttempt().events)
+                .singleElement()
+                .satisfies(event ->
+                        assertThat(event.get("state_key").stringValue()).isEqualTo("@sms_2:a.test"));
+        assertThat(queries).containsExactly("users/@sms_2:a.test");
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+        amal.changeMembership(roomId, "invite", "@other:a.test").assertError(400, "M_INVALID_PARAM");
+    }
+
+    @Test
+    void aliasIsCreatedOnDemandForLocalAndRemoteUsers() {
+        remoteServer.gateway.reachablePeers.put("a.test", server.gateway);
+
+        amal.joinRoom("#sms_local:a.test").assertOk();
+        assertThat(cy.get("/directory/room/#sms_remote:a.test").getString("room_id"))
+                .isNotEmpty();
+        cy.get("/directory/room/#sms_invalid:a.test").assertError(404, "M_NOT_FOUND");
+        amal.get("/directory/room/#other:a.test").assertError(404, "M_NOT_FOUND");
+        assertThat(queries)
+                .containsExactly("rooms/#sms_local:a.test", "rooms/#sms_remote:a.test", "rooms/#sms_invalid:a.test");
+        service.stop(0);
+        amal.joinRoom("#sms_down:a.test").assertError(502, "M_UNKNOWN");
+    }
+
+    @Test
+    void pingReportsTheOutcome() {
+        assertThat(bridge.post(PING_PATH, "{'transaction_id':'a'}").assertOk().has("duration_ms"))
+                .isTrue();
+        amal.post(PING_PATH, "{}").assertError(401, "M_UNKNOWN_TOKEN");
+        bridge.post(PING_PATH.replace("sms", "radio"), "{}").assertError(403, "M_FORBIDDEN");
+        serviceStatus = 404;
+        bridge.post(PING_PATH, "{}").assertError(502, "M_BAD_STATUS");
+        service.stop(0);
+        bridge.post(PING_PATH, "{}").assertError(502, "M_CONNECTION_FAILED");
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath().substring("/_matrix/app/v1/".length());
+        int status =
+                ("Bearer " + SERVER_TOKEN).equals(exchange.getRequestHeaders().getFirst("Authorization"))
+                        ? serviceStatus
+                        : 403;
+        if (path.startsWith("transactions/")) {
+            attempts.add(new Attempt(
+                    path,
+                    status,
+                    Json.MAPPER
+                            .readTree(exchange.getRequestBody().readAllBytes())
+                            .get("events")
+                            .valueStream()
+                            .toList()));
+        } else if (!path.equals("ping")) {
+            queries.add(path);
+            status = answerQuery(path);
+        }
+        exchange.sendResponseHeaders(status, 2);
+        exchange.getResponseBody().write("{}".getBytes(UTF_8));
+        exchange.close();
+    }
+
+    private int answerQuery(String path) {
+        String localpart = path.substring("users/@".length(), path.indexOf(':'));
+        if (localpart.equals("sms_invalid")) {
+            return 404;
+        }
+        if (path.startsWith("users/")) {
+            return registerUser(localpart).status();
+        }
+        bridge.get("/directory/room/#" + localpart + ":a.test").assertError(404, "M_NOT_FOUND");
+        return bridge.post("/createRoom", "{'preset':'public_chat','room_alias_name':'" + localpart + "'}")
+                .status();
+    }
+
+    private void joinRemoteUser() {
+        remoteServer.pullFrom(server, roomId);
+        cy.joinRoom(roomId).assertOk();
+        server.pullFrom(remoteServer, roomId);
+    }
+
+    private Reply registerUser(String localpart) {
+        return bridge.post("/register", "{'type':'m.login.application_service','username':'" + localpart + "'}");
+    }
+
+    private List<String> takeTextsUntil(User sender, String lastText) throws InterruptedException {
+        sender.sendText(roomId, lastText).assertOk();
+        return takeTextsUntil(lastText);
+    }
+
+    /** Returns the body, or else the type, of each accepted event up to the one with {@code lastText}. */
+    private List<String> takeTextsUntil(String lastText) throws InterruptedException {
+        List<String> texts = new ArrayList<>();
+        while (!texts.contains(lastText)) {
+            List<JsonNode> events = takeAcceptedAttempt().events;
+            assertThat(events)
+                    .hasSizeBetween(1, 100)
+                    .allMatch(event -> event.get("room_id").stringValue().equals(roomId));
+            events.forEach(event -> texts.add(
+                    event.at("/content/body").stringValue(event.get("type").stringValue())));
+        }
+        return texts;
+    }
+
+    private Attempt takeAcceptedAttempt() throws InterruptedException {
+        Attempt attempt = takeAttempt();
+        return attempt.status == 200 ? attempt : takeAcceptedAttempt();
+    }
+
+    private Attempt takeAttempt() throws InterruptedException {
+        return Objects.requireNonNull(attempts.poll(60, TimeUnit.SECONDS), "no transaction within 60 s");
+    }
+
+    private static ApplicationService.Namespace createNamespace(String regex) {
+        List<Pattern> patterns = List.of(Pattern.compile(regex));
+        return new ApplicationService.Namespace(patterns, patterns);
+    }
+}
