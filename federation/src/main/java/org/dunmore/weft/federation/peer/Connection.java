@@ -74,6 +74,8 @@ public final class Connection {
 
         FairQueue getInboundQueue();
 
+        FairQueue getGapQueue();
+
         FairQueue getOutboundQueue();
 
         int getOwnSiteSize();
@@ -87,7 +89,12 @@ public final class Connection {
     }
 
     /** A queue of work for one room in one direction. Rooms on a connection take turns, a slice each. */
-    public interface StreamWorker extends OutboundWork {}
+    public interface StreamWorker extends OutboundWork {
+        /** Returns whether the next inbound slice belongs to a large pack, and so to the CPU share of gaps. */
+        default boolean importsGap() {
+            return false;
+        }
+    }
 
     private record QueuedMessage(Message message, int bytes) {}
 
@@ -115,6 +122,7 @@ public final class Connection {
     private final Owner owner;
     private final Scheduler scheduler;
     private final FairQueue.Worker inboundWorker = new InboundWorker();
+    private final FairQueue.Worker gapWorker = new GapWorker();
     private final FairQueue.Worker outboundWorker = new OutboundWorker();
     private final SendBatch batch;
     private final WriteWindow writeWindow;
@@ -122,6 +130,7 @@ public final class Connection {
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
     private final LinkedHashSet<StreamWorker> inboundStreams = new LinkedHashSet<>();
+    private final LinkedHashSet<StreamWorker> gapStreams = new LinkedHashSet<>();
     private final BatchInterval batchInterval;
     private final BulkSender sender;
     private final BulkReceiver receiver;
@@ -384,7 +393,7 @@ public final class Connection {
     }
 
     public void scheduleInbound(StreamWorker stream) {
-        inboundStreams.add(stream);
+        (stream.importsGap() ? gapStreams : inboundStreams).add(stream);
         activateInbound();
     }
 
@@ -469,6 +478,7 @@ public final class Connection {
     /** Charges work that this peer's events caused outside its own slices. */
     public void chargeInbound(long cost) {
         FairQueue.chargeAccount(peer.inboundAccount, cost);
+        FairQueue.chargeAccount(peer.gapAccount, cost);
     }
 
     /** Closes the connection, which alone discards what the peer has written to its socket. It may connect again. */
@@ -532,6 +542,7 @@ public final class Connection {
         liveness.stopTimers();
         messages.clear();
         inboundStreams.clear();
+        gapStreams.clear();
         sender.close();
         receiver.close();
     }
@@ -542,6 +553,10 @@ public final class Connection {
     }
 
     private void activateInbound() {
+        if (gapWorker.hasWork()) {
+            owner.getGapQueue()
+                    .activateAccount(peer.gapAccount, () -> peer.connection == null ? null : peer.connection.gapWorker);
+        }
         if (inboundWorker.hasWork()) {
             owner.getInboundQueue()
                     .activateAccount(
@@ -584,11 +599,11 @@ public final class Connection {
     }
 
     /** Runs a slice of the first stream and moves it to the end. A stream without work leaves until it is scheduled again. */
-    private static long runNextStream(SequencedSet<StreamWorker> streams) {
+    private long runNextStream(SequencedSet<StreamWorker> streams) {
         StreamWorker stream = streams.removeFirst();
         long cost = stream.hasWork() ? stream.runSlice() : 0;
         if (stream.hasWork()) {
-            streams.add(stream);
+            scheduleInbound(stream);
         }
         return cost;
     }
@@ -693,6 +708,18 @@ public final class Connection {
 
         private boolean hasStream() {
             return !inboundStreams.isEmpty();
+        }
+    }
+
+    private final class GapWorker implements FairQueue.Worker {
+        @Override
+        public boolean hasWork() {
+            return open && !gapStreams.isEmpty() && !isThrottled();
+        }
+
+        @Override
+        public long runSlice() {
+            return runNextStream(gapStreams);
         }
     }
 

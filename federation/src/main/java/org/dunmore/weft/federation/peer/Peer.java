@@ -39,6 +39,7 @@ public final class Peer {
             .thenComparingLong(Peer::getNameHash);
 
     final FairQueue.Account inboundAccount = new FairQueue.Account();
+    final FairQueue.Account gapAccount = new FairQueue.Account();
     final FairQueue.Account outboundAccount = new FairQueue.Account();
 
     final TokenBucket overheadBudget = new TokenBucket(OVERHEAD_MICROS_PER_SECOND, OVERHEAD_BURST_MICROS);

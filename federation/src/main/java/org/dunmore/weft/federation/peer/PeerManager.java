@@ -84,6 +84,7 @@ public final class PeerManager {
     private final DirectoryLinks directoryLinks;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
     private final FairQueue inboundQueue = new FairQueue();
+    private final FairQueue gapQueue = new FairQueue();
     private final FairQueue outboundQueue = new FairQueue();
     private final Connection.Owner connectionOwner = new ConnectionOwner();
     private final List<Runnable> storageListeners = new ArrayList<>();
@@ -249,8 +250,10 @@ public final class PeerManager {
         storageListeners.add(storageListener);
     }
 
+    /** Gaps and all other input have a budget each, so neither starves the other, however many peers send it. */
     public void runInboundWork() {
         inboundQueue.runSlices(SLICE_BUDGET);
+        gapQueue.runSlices(SLICE_BUDGET);
     }
 
     public void runOutboundWork() {
@@ -258,7 +261,7 @@ public final class PeerManager {
     }
 
     public boolean hasWork() {
-        return !inboundQueue.isEmpty() || !outboundQueue.isEmpty();
+        return !inboundQueue.isEmpty() || !gapQueue.isEmpty() || !outboundQueue.isEmpty();
     }
 
     /** Returns whether a peer has just come back or a gap is arriving. Links and neighbors may then be overloaded. */
@@ -490,6 +493,11 @@ public final class PeerManager {
         @Override
         public FairQueue getInboundQueue() {
             return inboundQueue;
+        }
+
+        @Override
+        public FairQueue getGapQueue() {
+            return gapQueue;
         }
 
         @Override

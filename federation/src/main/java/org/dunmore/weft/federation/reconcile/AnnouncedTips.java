@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class AnnouncedTips {
     private static final int LOOKUP_COST = 100;
 
+    /** The cost of a message covers this many look-ups among the recent events. */
+    private static final int MAX_IMMEDIATE_LOOKUP_COUNT = 4;
+
     /** A tip that arrives after one look-up in the store is among the recent events, unless it is evicted at once. */
     private static final long STORE_LOOKUP_INTERVAL_MILLIS = 10_000;
 
@@ -46,8 +49,35 @@ final class AnnouncedTips {
 
     /** Returns whether the last announcement had each of {@code tips}. */
     boolean containsTips(List<EventId> tips) {
-        return tips.stream()
-                .allMatch(tip -> lastTips.stream().anyMatch(reference -> ShortIds.matchesId(reference, tip)));
+        for (EventId tip : tips) {
+            if (!containsTip(tip)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean containsTip(EventId tip) {
+        for (EventId reference : lastTips) {
+            if (ShortIds.matchesId(reference, tip)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Stops waiting for the last announcement if it names only recent events. Returns whether no tip is awaited. */
+    boolean discardRecentTips() {
+        if (newerTips.size() > MAX_IMMEDIATE_LOOKUP_COUNT) {
+            return false;
+        }
+        for (EventId tip : newerTips) {
+            if (room.resolveRecentReference(tip) < 0) {
+                return false;
+            }
+        }
+        newerTips = List.of();
+        return isEmpty();
     }
 
     /** Replaces the last offer. It does not replace an announcement, which the peer will not repeat. */

@@ -490,6 +490,12 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     }
 
     @Override
+    public boolean importsGap() {
+        Item item = items.peek();
+        return item != null && item.eventCount >= PackSizes.MIN_TARGET_COUNT;
+    }
+
+    @Override
     public long runSlice() {
         PackSource authorizing = importer.getAuthorizingStream();
         if (authorizing != null && !authorizing.equals(this)) {

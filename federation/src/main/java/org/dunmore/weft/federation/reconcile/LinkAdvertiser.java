@@ -28,7 +28,7 @@ final class LinkAdvertiser {
     private static final long MAX_CONGESTION_DELAY_MILLIS = 3000;
     private static final long MAX_BATCH_DELAY_MILLIS = 15_000;
     private static final int BUSY_GROWTH_COUNT = 12;
-    private static final long MIN_LAZY_INTERVAL_MILLIS = 1000;
+    static final long MIN_LAZY_INTERVAL_MILLIS = 1000;
     private static final long MAX_LAZY_INTERVAL_MILLIS = 5000;
     private static final long SLOW_INTERVAL_MILLIS = 20_000;
     private static final long DISK_POLL_MILLIS = 50;
@@ -50,6 +50,10 @@ final class LinkAdvertiser {
     private final LinkState link;
     private final RoomId roomId;
     private final Peer peer;
+
+    /** One end has a longer interval. Announcements that keep crossing would never make each other unnecessary. */
+    private final long staggerMillis;
+
     private Set<Integer> ownPresence = Set.of();
     private Set<Integer> indirectPresence = Set.of();
     private Set<Integer> sentIndirectPresence = Set.of();
@@ -95,6 +99,7 @@ final class LinkAdvertiser {
         this.link = link;
         roomId = local.room().getId();
         peer = link.getPeer();
+        staggerMillis = local.context().getServerName().compareTo(peer.getName()) > 0 ? Scheduler.TICK_MILLIS : 0;
     }
 
     void setPresence(Set<Integer> memberHashes) {
@@ -219,17 +224,18 @@ final class LinkAdvertiser {
             return Scheduler.NEVER;
         }
         int growth = room.getLength() - linkedLength;
-        long interval = getAnnounceIntervalMillis() + getCongestionDelayMillis(current);
+        long interval = getAnnounceIntervalMillis() + getCongestionDelayMillis(current) + staggerMillis;
         if (peer.isShared() && !link.isSending() && growth >= 2 * announcedGrowth && hasLargeGrowth()) {
             // Another site can take the gap from this server as soon as it knows that the gap is arriving here.
             interval = 0;
         }
-        long dueMillis = lastAnnounceMillis + interval;
+        long dueMillis = Scheduler.roundDownToTick(lastAnnounceMillis) + interval;
         if (isLastResort()) {
             // A connection that one room opens after a heal would carry the tips of every other room at the worst time.
             dueMillis = Math.max(dueMillis, current.getOpenedMillis() + (long) (interval * (1 + link.getJitter()) / 2));
             dueMillis = Math.max(dueMillis, postponedUntilMillis);
         }
+        dueMillis = Scheduler.roundUpToTick(dueMillis);
         if (now < dueMillis) {
             return dueMillis;
         }
@@ -260,7 +266,7 @@ final class LinkAdvertiser {
         // Only a lazy link promises a prompt check on the tree. The announcements of other links can share a packet.
         boolean urgent = largeGrowth || isLazy() || lastAnnounceMillis == Scheduler.DISTANT_PAST;
         sendAnnouncement(current, largeGrowth, urgent ? 0 : Math.min(interval / 2, MAX_BATCH_DELAY_MILLIS), now);
-        return announcedAllTips ? Scheduler.NEVER : now + interval;
+        return announcedAllTips ? Scheduler.NEVER : Scheduler.roundDownToTick(now) + Scheduler.roundUpToTick(interval);
     }
 
     private void sendAnnouncement(Connection current, boolean withChainLengths, long maxDelayMillis, long now) {

@@ -118,6 +118,9 @@ public final class Replicator {
     }
 
     public void publishAppended() {
+        if (appendedReplicas.isEmpty()) {
+            return;
+        }
         for (RoomReplica replica : List.copyOf(appendedReplicas)) {
             if (replica.publishAppended()) {
                 appendedReplicas.remove(replica);
@@ -134,7 +137,7 @@ public final class Replicator {
     }
 
     public void handleDisconnected(Connection connection) {
-        shared.streams.buffers.removeConnection(connection);
+        shared.removeConnection(connection);
         handlePeerChanged(connection.getPeer());
     }
 

@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.reconcile;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.OfferLimit;
@@ -50,7 +51,7 @@ public final class RoomLink {
     private final Subscription subscription;
     private final RequestLimit requests = new RequestLimit();
     private final OfferLimit offers = new OfferLimit();
-    private final SilenceProbe silenceProbe = new SilenceProbe();
+    private final Function<Connection, SilenceProbe> silenceProbes;
 
     private final TokenBucket exemptLinks = new TokenBucket(EXEMPT_LINKS_PER_SECOND, EXEMPT_LINK_BURST);
 
@@ -68,7 +69,9 @@ public final class RoomLink {
             Dissemination dissemination,
             LinkState state,
             LinkAdvertiser advertiser,
-            Subscription subscription) {
+            Subscription subscription,
+            Function<Connection, SilenceProbe> silenceProbes) {
+        this.silenceProbes = silenceProbes;
         this.local = local;
         this.timer = timer;
         this.dissemination = dissemination;
@@ -168,7 +171,7 @@ public final class RoomLink {
         sender.wakeOutbound();
         long nextMillis = Math.min(subscription.updateStream(connection, now), advertiser.sendReports(connection, now));
         if (state.getOwnMode() == LinkMode.EAGER && !subscription.reportsGap()) {
-            nextMillis = Math.min(nextMillis, silenceProbe.updateProbe(connection, now));
+            silenceProbes.apply(connection).startWatching();
         }
         return Math.min(Math.min(nextMillis, headsDueMillis), sender.getDelayedStartMillis(now));
     }
@@ -197,6 +200,7 @@ public final class RoomLink {
     /** Handles a message about this room, and returns the cost. */
     long handleMessage(Connection source, RoomMessage message) {
         Room room = local.room();
+        boolean wasPaused = pausedUntilMillis != Scheduler.DISTANT_PAST;
         pausedUntilMillis = Scheduler.DISTANT_PAST;
         if (!requests.admitMessage(message, peer.isOverWan(), state.isOnProbation(), local.getNow())) {
             source.rejectPeer("sent too many requests about room " + roomId);
@@ -221,7 +225,9 @@ public final class RoomLink {
                 }
                 if (local.isJoined() && state.isMember()) {
                     // These tips cannot be overdue for a period, and an update visits every link of the room.
-                    timer.wakeLater();
+                    if (!state.announcedTips.discardRecentTips() || wasPaused) {
+                        timer.wakeLater();
+                    }
                     return MESSAGE_COST;
                 }
             }

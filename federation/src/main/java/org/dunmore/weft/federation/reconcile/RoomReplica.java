@@ -300,7 +300,7 @@ public final class RoomReplica {
         outboundStreams.wakeStreams();
         packs.scheduleBuild();
         directSenders.handleLogGrowth();
-        timer.wakeAfterAppend();
+        timer.wakeAfterAppend(fetchScheduler.hasRecentGapPack(scheduler.getNow()));
         return refreshDue;
     }
 
@@ -326,7 +326,7 @@ public final class RoomReplica {
         LinkState state = new LinkState(local, peer, scheduler.drawFraction(), sender);
         LinkAdvertiser advertiser = new LinkAdvertiser(local, timer, inboundStreams, dissemination, state);
         Subscription subscription = new Subscription(local, timer, inboundStreams, advertiser, fetcher, state);
-        return new RoomLink(local, timer, dissemination, state, advertiser, subscription);
+        return new RoomLink(local, timer, dissemination, state, advertiser, subscription, shared::getSilenceProbe);
     }
 
     private void handleSynced() {
@@ -403,7 +403,8 @@ public final class RoomReplica {
         if (shared.isStorageAvailable()
                 && fetcher.updateFetches(
                         currentLinks, getLastStallMillis(), getLastBusyMillis(gapReported), gapReported, now)) {
-            nextMillis = Math.min(nextMillis, now + UpdateTimer.BUSY_INTERVAL_MILLIS);
+            nextMillis = Math.min(
+                    nextMillis, gapReported ? now + UpdateTimer.BUSY_INTERVAL_MILLIS : scheduler.getNextTickMillis());
         }
         for (RoomLink link : currentLinks) {
             nextMillis = Math.min(nextMillis, link.updateLink(now));

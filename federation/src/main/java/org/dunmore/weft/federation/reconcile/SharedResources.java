@@ -3,6 +3,7 @@ package org.dunmore.weft.federation.reconcile;
 import java.util.HashMap;
 import java.util.Map;
 import org.dunmore.weft.core.collection.SizedCache;
+import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -30,9 +31,22 @@ final class SharedResources {
     /** When the latest period without storage ended: {@link Scheduler#NEVER} while it lasts. */
     long storageOutageEndMillis = Scheduler.DISTANT_PAST;
 
+    private final Scheduler scheduler;
+    private final Map<Connection, SilenceProbe> silenceProbes = new HashMap<>();
+
     SharedResources(NodeContext context) {
+        scheduler = context.scheduler();
         streams = new StreamTable(context.scheduler());
         unprovenErasures = new UnprovenErasures(context);
+    }
+
+    SilenceProbe getSilenceProbe(Connection connection) {
+        return silenceProbes.computeIfAbsent(connection, _ -> new SilenceProbe(connection, scheduler));
+    }
+
+    void removeConnection(Connection connection) {
+        streams.buffers.removeConnection(connection);
+        silenceProbes.remove(connection);
     }
 
     boolean isStorageAvailable() {

@@ -31,7 +31,8 @@ final class TreeSchedule {
     void recordUpdate(long deadlineMillis, boolean isStable, int roomLength, long now) {
         long recheckMillis =
                 Math.clamp((now - lastChangeMillis) / 4, MIN_RECHECK_MILLIS, MAX_RECHECK_FACTOR * MIN_RECHECK_MILLIS);
-        dueMillis = isStable ? deadlineMillis : Math.min(deadlineMillis, now + recheckMillis);
+        dueMillis =
+                isStable ? deadlineMillis : Math.min(deadlineMillis, Scheduler.roundDownToTick(now + recheckMillis));
         dueLength = roomLength + (isStable ? MIN_STABLE_GROWTH_COUNT : 1);
     }
 }

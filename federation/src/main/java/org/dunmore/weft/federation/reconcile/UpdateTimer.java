@@ -11,7 +11,9 @@ final class UpdateTimer {
     private static final long FULL_UPDATE_INTERVAL_MILLIS = 2000;
     private static final long TURN_INTERVAL_MILLIS = 10_000;
     private static final long COALESCE_MILLIS = 20;
-    private static final long TICK_MILLIS = 250;
+
+    /** No link announces more often, so live events need no more updates. */
+    private static final long APPEND_UPDATE_INTERVAL_MILLIS = LinkAdvertiser.MIN_LAZY_INTERVAL_MILLIS;
 
     /** The least time between two updates, as a multiple of {@link Scheduler#getOverloadMillis}. */
     private static final int OVERLOAD_PAUSE_FACTOR = 4;
@@ -25,6 +27,7 @@ final class UpdateTimer {
     private long fullUpdateMillis;
 
     private long lastAppendMillis = Scheduler.DISTANT_PAST;
+    private long appendUpdateMillis = Scheduler.DISTANT_PAST;
     private long lastUpdateMillis = Scheduler.DISTANT_PAST;
     private long lastTurnMillis = Scheduler.DISTANT_PAST;
 
@@ -49,17 +52,16 @@ final class UpdateTimer {
     }
 
     void wakeLater() {
-        wakeAtTick(2);
+        scheduleUpdate(scheduler.getNextTickMillis() + Scheduler.TICK_MILLIS);
     }
 
-    void wakeAfterAppend() {
+    void wakeAfterAppend(boolean isGap) {
         lastAppendMillis = scheduler.getNow();
-        wakeAtTick(1);
-    }
-
-    /** All rooms of a server share the ticks, so their updates run in one pass and their announcements share packets. */
-    private void wakeAtTick(int tickCount) {
-        scheduleUpdate((Math.floorDiv(scheduler.getNow(), TICK_MILLIS) + tickCount) * TICK_MILLIS);
+        if (appendUpdateMillis <= lastAppendMillis) {
+            appendUpdateMillis =
+                    Math.max(scheduler.getNextTickMillis(), appendUpdateMillis + APPEND_UPDATE_INTERVAL_MILLIS);
+        }
+        scheduleUpdate(isGap ? scheduler.getNextTickMillis() : appendUpdateMillis);
     }
 
     void wakeAt(long timeMillis) {
@@ -67,7 +69,8 @@ final class UpdateTimer {
     }
 
     private void scheduleUpdate(long timeMillis) {
-        alarm.wakeAt(Math.max(timeMillis, lastUpdateMillis + OVERLOAD_PAUSE_FACTOR * scheduler.getOverloadMillis()));
+        long pauseMillis = OVERLOAD_PAUSE_FACTOR * scheduler.getOverloadMillis();
+        alarm.wakeAt(Math.max(timeMillis, Scheduler.roundDownToTick(lastUpdateMillis + pauseMillis)));
     }
 
     /** Returns true once in 10 s while the room is active, and always once it has been silent for that long. */
@@ -88,6 +91,7 @@ final class UpdateTimer {
     }
 
     void recordFullUpdate(long now) {
-        fullUpdateMillis = Math.min(treeSchedule.getDueMillis(), now + FULL_UPDATE_INTERVAL_MILLIS);
+        fullUpdateMillis =
+                Math.min(treeSchedule.getDueMillis(), Scheduler.roundDownToTick(now) + FULL_UPDATE_INTERVAL_MILLIS);
     }
 }

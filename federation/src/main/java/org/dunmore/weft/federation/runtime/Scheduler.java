@@ -17,6 +17,9 @@ public final class Scheduler {
     /** A time before any other, from which a time can be subtracted without overflow. */
     public static final long DISTANT_PAST = Long.MIN_VALUE / 2;
 
+    /** Routine work of all rooms and peers runs at multiples of this time, so that it shares wake-ups and packets. */
+    public static final long TICK_MILLIS = 250;
+
     /** Six hops at this send interval stay below the usual time after which an announced event counts as withheld. */
     public static final long MAX_ORDINARY_SEND_MILLIS = 100;
 
@@ -45,6 +48,19 @@ public final class Scheduler {
 
     public long getNow() {
         return time.getMonotonicMillis();
+    }
+
+    /** Returns the first {@linkplain #TICK_MILLIS tick} after the present time. */
+    public long getNextTickMillis() {
+        return roundDownToTick(getNow()) + TICK_MILLIS;
+    }
+
+    public static long roundUpToTick(long timeMillis) {
+        return roundDownToTick(timeMillis + TICK_MILLIS - 1);
+    }
+
+    public static long roundDownToTick(long timeMillis) {
+        return timeMillis - Math.floorMod(timeMillis, TICK_MILLIS);
     }
 
     public long getWallMillis() {

@@ -16,9 +16,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The camps b and c reach the hub a, but not each other. Times are simulated. */
 class BlockedPairTest {
-    @Test
-    void blockedPairsAreDialedRarelyAndFoundOnceTheyWork() {
+    /** A pair with a relayed connection is not dialed, so only a run without relays has a minimum. */
+    @ParameterizedTest
+    @CsvSource({"false, 8", "true, 0"})
+    void blockedPairsAreDialedRarelyAndFoundOnceTheyWork(boolean seeksRelays, long minDialCount) {
         TreeFixture fixture = new TreeFixture("abbcc");
+        if (!seeksRelays) {
+            fixture.selectSites("bc")
+                    .forEach(server -> Fixture.rewriteMessages(server, BlockedPairTest::disableRelaySearch));
+        }
         List.of("ab", "ac", "bc").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
         Simulation simulation = fixture.startServers().simulation;
         List<SimulatedServer> camps = fixture.selectSites("bc");
@@ -31,7 +37,7 @@ class BlockedPairTest {
         sendMessages(fixture, sharedRoomId, 60);
 
         // Each of the 8 ordered pairs may be dialed once in 10 s.
-        assertThat(fixture.network.countDials(camps, camps) - formerDialCount).isBetween(8L, 48L);
+        assertThat(fixture.network.countDials(camps, camps) - formerDialCount).isBetween(minDialCount, 48L);
         fixture.network.healNetwork();
         assertThat(fixture.exchangeMessages(campRoomId, 1, 2, 3, 4)).isLessThan(25_000);
     }
@@ -76,8 +82,7 @@ class BlockedPairTest {
         Fixture.rewriteMessages(simulation.getServer(1), message -> switch (message) {
             case Message.Hello hello ->
                 new Message.Hello(hello.features(), hello.siteName(), hello.run(), new Release(0, 3, 0));
-            case Message.Relay(RelayMessage.Watch(String name)) -> new Message.Relay(new RelayMessage.Unwatch(name));
-            default -> message;
+            default -> disableRelaySearch(message);
         });
         fixture.startServers();
         RoomId roomId = fixture.createRankedRoom(topIndex, lowerIndex);
@@ -133,6 +138,12 @@ class BlockedPairTest {
         fixture.getNetwork().healNetwork();
 
         assertThat(fixture.awaitEvent(1, eventId)).isLessThan(1000);
+    }
+
+    private static Message disableRelaySearch(Message message) {
+        return message instanceof Message.Relay(RelayMessage.Watch(String name))
+                ? new Message.Relay(new RelayMessage.Unwatch(name))
+                : message;
     }
 
     private static void sendMessages(TreeFixture fixture, RoomId roomId, int durationSeconds) {

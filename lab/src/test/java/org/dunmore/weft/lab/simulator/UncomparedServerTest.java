@@ -179,7 +179,8 @@ class UncomparedServerTest {
         simulation.awaitResult(permit);
 
         fixture.getNetwork().healNetwork();
-        simulation.runUntil(() -> getRecovery().getStatus().incompleteRoomCount() > 0, 30_000, () -> "no proof");
+        // The gap fills the link for 6 s, so a later proof has waited behind it.
+        simulation.runUntil(() -> getRecovery().getStatus().incompleteRoomCount() > 0, 4000, () -> "no proof");
         fixture.sendMessage(1);
 
         assertThat(fixture.hasEvent(1, eventId)).isTrue();
