@@ -263,7 +263,14 @@ class BundleCommandTest extends FederationFixture {
     }
 
     /** No server has an address, so only its seeds let south reach another. */
-    private void disconnectSouth() throws IOException {
+    private void disconnectSouth() throws IOException, InterruptedException {
+        // An export needs the recipient's certificate, which arrives after the connection opens.
+        LocalFederation.waitUntil(() -> federation
+                .createAdminClient("north")
+                .get("/federation")
+                .path("servers")
+                .findValuesAsString("name")
+                .contains("south"));
         federation.stopServer("south");
         Path file = federation.getConfigFile("south");
         Files.writeString(file, Files.readString(file).replaceAll("(?m)^seeds = .*", ""));

@@ -137,6 +137,7 @@ final class ApiFixture implements TimeSource, CommitGate {
                 null);
         ServerConfig config =
                 new ServerConfig(unusedPath, unusedPath, unusedPath, unusedPath, null, client, null, null, null);
+        awaitIdleLoop();
         rooms = new RoomRegistry(store, identity, () -> nowMillis + eventClockOffsetMillis);
         gateway.replicatedStore =
                 new ReplicatedStore(store, identity, DataLoss.isStoredSinceUpgrade(store), new Random()::nextLong);
