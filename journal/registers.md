@@ -150,3 +150,9 @@ Their backdated join never makes them a member. In the fourth row the stricter r
 
 In the last row a consistent result needs a rule that cancels either the changes or the kick. The first lets a user of 75 undo every ban and promotion by a user of 100, and the second lets two removed users enter a closed room.
 What remains can be repaired: *X* joins again in the first history, and in the second a demotion cancels all further forks. It needs a valid promotion of *X* that follows the kick and reaches its sender's level.
+
+## Why the first stage takes over 2 s
+
+A profile of the 23 servers during the first stage of `moderated-stages` (`110fd0fc`, a busy machine, 2.57 s, 9,112 samples) has signatures at 21%, resolution at 14%, rendering for clients at 14% and young collections at 9%.
+Most rendering follows the heal. Signatures were the surprise: a pack keeps each chain's signature at every power event, so that a removed server can be served that event's past.
+Keeping them only while some server has no unmoderated user would remove most. It was not built: a concurrent leave of that user would then leave the removal unprovable while its origin is down.

@@ -27,3 +27,7 @@ The cost of the smaller cache for a server with thousands of busy rooms was not 
 
 By an estimate from a histogram by field, about 10 kB of the rest is replication and 9 kB the state graph. So unloading the state and the views would not suffice: the links of an idle room must be unloaded too.
 The resident memory in 3,000 rooms was not measured again.
+
+**Measured again at `110fd0fc`, in `org.dunmore.weft.2`.** Two real servers with 3,000 rooms, 20 messages in each and an initial `/sync`, one run on a busy machine: **298 and 308 MiB**. A heap dump of the first has 113 MB live.
+Attributed to the nearest field of ours, the largest parts of a room are three arrays of the registers with 1.4 to 1.6 kB each. Pages are about 10 kB a room, and the 31 paged arrays' own objects 2.3 kB. Over 150 other fields have the rest.
+The limit needs about 33 MB less. Evicting the pages of idle rooms would give at most 30, and would write 81,000 short pages into slots of 4 kB, so it was not built.
