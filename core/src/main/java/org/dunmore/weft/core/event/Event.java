@@ -45,6 +45,11 @@ public record Event(
                 .toList();
     }
 
+    /** Returns a copy with {@code replacement} and the same {@code id}, which the caller must verify. */
+    public Event replaceBody(EventBody replacement) {
+        return new Event(id, format, roomReference, origin, sequence, previous, parents, timestamp, replacement);
+    }
+
     public RoomId getRoomId() {
         return new RoomId(isRoot() ? id : roomReference);
     }

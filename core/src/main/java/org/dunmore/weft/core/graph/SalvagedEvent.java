@@ -93,16 +93,7 @@ public record SalvagedEvent(
         EventBody body = new EventBody(event.body().sender(), event.body().type(), null, entry.content());
         Erasure erasure = event.body().erasure();
         return new SalvagedEvent(
-                new Event(
-                        event.id(),
-                        event.format(),
-                        event.roomReference(),
-                        event.origin(),
-                        event.sequence(),
-                        event.previous(),
-                        event.parents(),
-                        event.timestamp(),
-                        erasure == null ? body : body.eraseContent(erasure.proof())),
+                event.replaceBody(erasure == null ? body : body.eraseContent(erasure.proof())),
                 entry.signature().length == 0 ? null : entry.signature(),
                 certificate,
                 replacedId,

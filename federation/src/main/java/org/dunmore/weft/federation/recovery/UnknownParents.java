@@ -59,16 +59,7 @@ final class UnknownParents {
                 .filter(userId -> origin != null
                         && Identifiers.isUserOfServer(
                                 userId, origin.getCertificate().name()))
-                .map(userId -> new Event(
-                        event.id(),
-                        event.format(),
-                        event.roomReference(),
-                        event.origin(),
-                        event.sequence(),
-                        event.previous(),
-                        event.parents(),
-                        event.timestamp(),
-                        SalvagedEvent.replaceSender(event.body(), userId)))
+                .map(userId -> event.replaceBody(SalvagedEvent.replaceSender(event.body(), userId)))
                 .map(candidate -> resolveParents(salvaged.replaceEvent(candidate), room))
                 .filter(candidate -> SalvagedEvent.matchesId(candidate.event(), codec))
                 .findFirst()
