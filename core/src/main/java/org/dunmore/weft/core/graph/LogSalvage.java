@@ -206,8 +206,9 @@ public final class LogSalvage implements RowContext {
         }
     }
 
-    /** Writes the room's {@link SalvagedExpiry} to {@code target}, if any event has expired. */
-    public void salvageExpiry(RoomId roomId, KeyValueStore target) {
+    /** Writes the room's {@link SalvagedArrival}s to {@code target}, and its {@link SalvagedExpiry} if any event has expired. */
+    public void salvageRetention(RoomId roomId, KeyValueStore target) {
+        SalvagedArrival.salvageArrivals(store, roomNumber, rows, target, roomId);
         SalvagedExpiry.salvageExpiry(store, roomNumber, this::getId, target, roomId);
     }
 

@@ -55,7 +55,7 @@ public record SalvagedExpiry(EventId policyId, EventId lastExpiredId) {
         }
     }
 
-    private static byte[] createKey(RoomId roomId) {
+    static byte[] createKey(RoomId roomId) {
         ByteWriter key = Table.SALVAGED_EXPIRIES.startKey();
         roomId.write(key);
         return key.toByteArray();

@@ -15,6 +15,16 @@ record ArrivalTimes(KeyValueStore store, StoredTimers timers) {
         }
     }
 
+    /** Records that each event below {@code endPosition} arrived at least {@code ageMillis} ago. */
+    void backdateEvents(Room room, int endPosition, long ageMillis) {
+        int olderEndPosition = findEndPosition(room, ageMillis);
+        if (olderEndPosition < endPosition) {
+            store.listKeys(createKey(room, olderEndPosition + 1), createKey(room, endPosition), Integer.MAX_VALUE)
+                    .forEach(store::delete);
+            timers.startTimer(createKey(room, endPosition), ageMillis);
+        }
+    }
+
     /** Returns a position below which each event arrived at least {@code minAgeMillis} of running time ago. */
     int findEndPosition(Room room, long minAgeMillis) {
         int lowPosition = 0;

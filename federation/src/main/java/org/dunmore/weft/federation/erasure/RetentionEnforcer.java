@@ -109,6 +109,7 @@ final class RetentionEnforcer {
                 limitedRooms.computeIfAbsent(room, LimitedRoom::new).hideExpiredMessages();
             }
         }
+        new ArrivalRestorer(context, gateway, jobs, arrivals).startRestoring();
         scheduleMarks();
     }
 

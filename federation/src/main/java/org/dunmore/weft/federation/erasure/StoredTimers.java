@@ -61,11 +61,17 @@ final class StoredTimers {
             return runningMillis - Math.max(startMillis, resetMillis);
         }
         if (storageAvailable.getAsBoolean()) {
-            store.put(key, new ByteWriter().writeLong(runningMillis).toByteArray());
-            saveClock();
-            saveAlarm.wakeAfter(saveIntervalMillis);
+            startTimer(key, 0);
         }
         return 0;
+    }
+
+    /** Sets the timer {@code key} as if it had started {@code ageMillis} ago. */
+    void startTimer(byte[] key, long ageMillis) {
+        store.put(
+                key, new ByteWriter().writeLong(getRunningMillis() - ageMillis).toByteArray());
+        saveClock();
+        saveAlarm.wakeAfter(saveIntervalMillis);
     }
 
     /** Returns the running time since the start of the running timer {@code key}, including that before a data loss. */

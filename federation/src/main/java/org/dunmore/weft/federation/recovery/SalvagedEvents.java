@@ -53,7 +53,7 @@ public final class SalvagedEvents {
                 appendChunk(target, storedId, chunk);
                 commit.run();
             });
-            log.salvageExpiry(storedId, target);
+            log.salvageRetention(storedId, target);
             if (roomId == null || log.getUnreadableCount() > 0) {
                 new DamageReport(
                                 wallMillis,

@@ -16,6 +16,7 @@ import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.archive.ArchiveSettings;
 import org.dunmore.weft.federation.recovery.DataLoss;
+import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.jspecify.annotations.Nullable;
 
 /** A machine: its configuration, clock and disk, and the process that runs on it. Settings apply at the next start. */
@@ -216,6 +217,12 @@ public final class SimulatedServer {
     public void restoreBackup(Snapshot snapshot) {
         restoreDisk(snapshot);
         new DataLoss(DataLoss.Cause.RESTORED_BACKUP, simulation.getNowMillis()).writeTo(store);
+    }
+
+    /** Adds the events of {@code replaced} to the disk, as a rebuild does, or a restore over the previous data. */
+    public void salvageEvents(Snapshot replaced) {
+        requireStopped();
+        SalvagedEvents.salvageEvents(replaced.store, store, getIdentity(), simulation.getNowMillis(), () -> {});
     }
 
     public void wipeDisk() {

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
     private static final long LIFETIME_MILLIS = 60_000;
@@ -39,6 +41,42 @@ class RetentionTest {
         fixture.restartServer(2, SimulatedServer::wipeDisk);
         fixture.awaitEvent(2, messageId);
         fixture.awaitConvergence(0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildAndRestoreRestartNoLifetime(boolean restoresBackup) {
+        fixture.awaitEvent(2, setPolicy(0));
+        simulation.runFor(1000);
+        SimulatedServer.Snapshot backup = fixture.getServer(2).takeSnapshot();
+        EventId earlyId = fixture.sendMessage(1);
+        simulation.runFor(LIFETIME_MILLIS / 3);
+        EventId laterId = fixture.sendMessage(0);
+        simulation.runFor(LIFETIME_MILLIS / 3 - 2000);
+        // A crash loses the running time since the clock was stored, which the arrival of this message does.
+        fixture.sendMessage(2);
+        simulation.runFor(1000);
+        fixture.sendMessage(2);
+
+        fixture.restartServer(2, server -> {
+            SimulatedServer.Snapshot replaced = server.takeSnapshot();
+            if (restoresBackup) {
+                server.restoreBackup(backup);
+            } else {
+                server.wipeDisk();
+            }
+            server.salvageEvents(replaced);
+        });
+        EventId newId = fixture.sendMessage(1);
+
+        simulation.runFor(LIFETIME_MILLIS / 3 - 5000);
+        assertThat(listShowingServers(earlyId)).containsExactly(0, 1, 2);
+        simulation.runFor(10_000);
+        assertThat(listShowingServers(earlyId)).isEmpty();
+        assertThat(listShowingServers(laterId)).containsExactly(0, 1, 2);
+        simulation.runFor(LIFETIME_MILLIS / 3);
+        assertThat(listShowingServers(laterId)).isEmpty();
+        assertThat(listShowingServers(newId)).containsExactly(0, 1, 2);
     }
 
     @Test
