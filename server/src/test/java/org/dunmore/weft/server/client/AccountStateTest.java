@@ -337,6 +337,39 @@ class AccountStateTest {
         getNurse().sendText(roomId, "hello").assertError(403, "M_FORBIDDEN");
     }
 
+    /** A reactivation on data that had lost the invite could record only its own time. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void inviteBeforeTheLossCutoffOfFormat6OpensNoPeriod(boolean precedesCutoff) {
+        String roomId = createRoom("public_chat");
+        String path = "/rooms/" + roomId;
+        owner.put(path + "/state/m.room.history_visibility", "{'history_visibility':'invited'}")
+                .assertOk();
+        inviteNurse(roomId);
+        String textId = owner.sendText(roomId, "after the invite").getString("event_id");
+        exchangeEvents();
+        long inviteMillis = north.getRoom(roomId)
+                .getCurrentState()
+                .get(EventTypes.MEMBER, NURSE_ID)
+                .getTimestamp();
+        MemoryStore earlierData = createBackup();
+        editNurseAccount(earlierData, account -> {
+            account.putArray("deactivation_ids").add("first");
+            account.put("loss_cutoff_ts", precedesCutoff ? inviteMillis + 1 : inviteMillis);
+        });
+        startServer(earlierData);
+        exchangeEvents();
+
+        getNurse().joinRoom(roomId).assertOk();
+
+        assertThat(getNurse()
+                        .get(path + "/messages?dir=b&limit=100")
+                        .assertOk()
+                        .toString()
+                        .contains(textId))
+                .isEqualTo(!precedesCutoff);
+    }
+
     @Test
     void accountThatFormat6ReactivatedKeepsItsOwnJoins() {
         String keptRoomId = createPrivateRoomWithNurse();

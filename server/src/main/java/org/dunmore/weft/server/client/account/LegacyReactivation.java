@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.account;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -20,11 +22,14 @@ import tools.jackson.databind.node.ObjectNode;
  * @param deactivationIds oldest first. The present holder's joins and knocks list the last one
  * @param endedEventIds the earlier holders' invites, and their last join in each room that the server held
  * @param keptEventIds the present holder's member events that were written on data which had lost the last ID
+ * @param lossCutoffMillis the time of the change of holder if the data may have lacked events then, or 0
  */
-record LegacyReactivation(List<String> deactivationIds, Set<String> endedEventIds, Set<String> keptEventIds) {
+record LegacyReactivation(
+        List<String> deactivationIds, Set<String> endedEventIds, Set<String> keptEventIds, long lossCutoffMillis) {
     private static final String DEACTIVATION_IDS = "deactivation_ids";
     private static final String ENDED_EVENT_IDS = "ended_event_ids";
     private static final String KEPT_EVENT_IDS = "kept_event_ids";
+    private static final String LOSS_CUTOFF_MILLIS = "loss_cutoff_ts";
     private static final String CONTENT_KEY = "org.dunmore.weft.deactivations";
 
     /** Returns null if {@code account} records no reactivation. */
@@ -36,7 +41,8 @@ record LegacyReactivation(List<String> deactivationIds, Set<String> endedEventId
         return new LegacyReactivation(
                 readStrings(converted.path(DEACTIVATION_IDS)),
                 Set.copyOf(readStrings(converted.path(ENDED_EVENT_IDS))),
-                Set.copyOf(readStrings(converted.path(KEPT_EVENT_IDS))));
+                Set.copyOf(readStrings(converted.path(KEPT_EVENT_IDS))),
+                converted.path(LOSS_CUTOFF_MILLIS).longValue(0));
     }
 
     /** Removes the ID of a deactivation that becomes a suspension, and therefore changes no holder. */
@@ -46,12 +52,16 @@ record LegacyReactivation(List<String> deactivationIds, Set<String> endedEventId
         }
     }
 
-    /** Copies each list of {@code source} that is longer than that of {@code target}, and returns {@code target}. */
+    /** Copies each list of {@code source} that is longer than that of {@code target}, and the later cutoff. Returns {@code target}. */
     static ObjectNode mergeFields(ObjectNode source, ObjectNode target) {
         for (String field : List.of(DEACTIVATION_IDS, ENDED_EVENT_IDS, KEPT_EVENT_IDS)) {
             if (source.path(field).size() > target.path(field).size()) {
                 target.set(field, source.get(field));
             }
+        }
+        if (source.path(LOSS_CUTOFF_MILLIS).longValue(0)
+                > target.path(LOSS_CUTOFF_MILLIS).longValue(0)) {
+            target.set(LOSS_CUTOFF_MILLIS, source.get(LOSS_CUTOFF_MILLIS));
         }
         return target;
     }
@@ -75,22 +85,32 @@ record LegacyReactivation(List<String> deactivationIds, Set<String> endedEventId
         for (StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
                 member != null;
                 member = member.getReplacedEvent()) {
-            if (endedEventIds.contains(member.getId().toString()) || (lacksLastId(room, member) && !isKept(member))) {
+            if (endedEventIds.contains(member.getId().toString())
+                    || (precedesLastId(room, member) && !isKept(member))) {
                 return member.getPosition();
             }
         }
         return -1;
     }
 
-    /** An erased event has no content, so it may be of either holder. */
-    private boolean lacksLastId(Room room, StateEvent member) {
-        if (deactivationIds.isEmpty()
-                || (member.getMembership() != Membership.JOIN && member.getMembership() != Membership.KNOCK)) {
+    /** An invite or an erased event lists no ID. As in data format 6, the cutoff decides, unless an earlier event lists the last ID. */
+    private boolean precedesLastId(Room room, StateEvent member) {
+        Membership membership = member.getMembership();
+        if (deactivationIds.isEmpty() || membership == Membership.LEAVE || membership == Membership.BAN) {
             return false;
         }
+        if (membership != Membership.INVITE
+                && room.getEvent(member.getPosition()).getErasure() == null) {
+            return !listsLastId(room, member);
+        }
+        return member.getTimestamp() < lossCutoffMillis
+                && Stream.iterate(member.getReplacedEvent(), Objects::nonNull, StateEvent::getReplacedEvent)
+                        .noneMatch(event -> listsLastId(room, event));
+    }
+
+    private boolean listsLastId(Room room, StateEvent member) {
         EventBody body = room.getEvent(member.getPosition()).getBody();
-        return body.erasure() == null
-                && !readStrings(Contents.parseContent(body).path(CONTENT_KEY)).contains(deactivationIds.getLast());
+        return readStrings(Contents.parseContent(body).path(CONTENT_KEY)).contains(deactivationIds.getLast());
     }
 
     /** A change of the profile continues a kept join. */
