@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.function.IntPredicate;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.PackedBody;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.view.Contents;
@@ -35,6 +38,15 @@ public final class MessageScan {
     private final PriorityQueue<SearchHit> hits = new PriorityQueue<>();
     private int endPosition = Integer.MAX_VALUE;
     private int matchCount;
+
+    /** The read whose fetch the scan is waiting for, or has waited for in vain. */
+    private @Nullable EvictedContentException lastMiss;
+
+    /** Whether the scan passes evicted events without reading them. */
+    private boolean skipsEvictedEvents;
+
+    /** The newest event below {@link #upperBound} that was passed unread. No older hit may precede it in a response. */
+    private @Nullable SearchHit newestSkipped;
 
     /** {@code upperBound} is the last hit of the previous page, or null. */
     public MessageScan(
@@ -73,10 +85,7 @@ public final class MessageScan {
             }
             StoredEvent event = room.getEvent(endPosition - 1);
             // The position advances only after the read, which is repeated if it meets evicted history.
-            boolean candidate = isCandidate(event);
-            if (candidate && matchesBody(event.getBody()) && visibility.test(event.getPosition())) {
-                addMatch(new SearchHit(event.getTimestamp(), room.getNumber(), event.getPosition()));
-            }
+            boolean candidate = visitEvent(room, event, visibility);
             endPosition--;
             if ((candidate || endPosition % ROWS_PER_CLOCK_READ == 0) && System.nanoTime() - deadlineNanos > 0) {
                 return;
@@ -86,13 +95,62 @@ public final class MessageScan {
         endPosition = Integer.MAX_VALUE;
     }
 
-    /** Returns the hits, the newest first. One beyond the limit shows that another page exists. */
-    public List<SearchHit> listHits() {
-        return hits.stream().sorted(Comparator.reverseOrder()).toList();
+    /** Returns whether the event's text was parsed. */
+    private boolean visitEvent(Room room, StoredEvent event, IntPredicate visibility) {
+        if (skipsEvictedEvents && event.isEvicted()) {
+            SearchHit skipped = new SearchHit(event.getTimestamp(), room.getNumber(), event.getPosition());
+            if (PROPERTIES_BY_TYPE.containsKey(event.getType())
+                    && isBelowBound(skipped)
+                    && (newestSkipped == null || skipped.compareTo(newestSkipped) > 0)) {
+                newestSkipped = skipped;
+            }
+            return false;
+        }
+        try {
+            boolean candidate = isCandidate(event);
+            if (candidate && matchesBody(event.getBody()) && visibility.test(event.getPosition())) {
+                addMatch(new SearchHit(event.getTimestamp(), room.getNumber(), event.getPosition()));
+            }
+            return candidate;
+        } catch (EvictedContentException e) {
+            lastMiss = e;
+            throw e;
+        }
     }
 
-    public int getMatchCount() {
-        return Math.min(matchCount, MAX_COUNTED_MATCHES);
+    /** Makes the rest of the scan pass evicted events, if {@code failure} is its own failed fetch. Returns whether it is. */
+    public boolean skipEvictedEvents(Throwable failure) {
+        skipsEvictedEvents = failure.equals(lastMiss);
+        return skipsEvictedEvents;
+    }
+
+    /**
+     * Returns the hits, the newest first. One beyond the limit shows that another page exists. Throws {@link
+     * EvictedContentException} if a skipped event may be the first of them.
+     */
+    public List<SearchHit> listHits() {
+        List<SearchHit> result = hits.stream()
+                .filter(hit -> newestSkipped == null || hit.compareTo(newestSkipped) > 0)
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        if (result.isEmpty() && hasSkippedEvents()) {
+            throw requireNonNull(lastMiss);
+        }
+        return result;
+    }
+
+    /** Returns whether an unread event may follow {@link #listHits}, so that the page is not the last. */
+    public boolean hasSkippedEvents() {
+        return newestSkipped != null;
+    }
+
+    /** Returns null if the scan has skipped events. */
+    public @Nullable Integer getMatchCount() {
+        return skipsEvictedEvents ? null : Math.min(matchCount, MAX_COUNTED_MATCHES);
+    }
+
+    private boolean isBelowBound(SearchHit hit) {
+        return upperBound == null || hit.compareTo(upperBound) < 0;
     }
 
     private boolean isCandidate(StoredEvent event) {
@@ -106,7 +164,7 @@ public final class MessageScan {
 
     private void addMatch(SearchHit hit) {
         matchCount++;
-        if (upperBound == null || hit.compareTo(upperBound) < 0) {
+        if (isBelowBound(hit)) {
             hits.add(hit);
             if (hits.size() > limit + 1) {
                 hits.remove();

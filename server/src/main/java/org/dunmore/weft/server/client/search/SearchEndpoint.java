@@ -1,10 +1,12 @@
 package org.dunmore.weft.server.client.search;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.WorkQueue;
@@ -36,7 +38,11 @@ public record SearchEndpoint(TimelineServices services, BlockFilters filters) {
                 criteria.properties(),
                 criteria.getLimit(),
                 token == null || token.isEmpty() ? null : SearchHit.parseToken(token));
-        return EvictedReads.retryRead(() -> continueSearch(request, viewer, criteria, scan));
+        Supplier<CompletableFuture<Response>> search = () -> continueSearch(request, viewer, criteria, scan);
+        return EvictedReads.retryRead(search)
+                .exceptionallyCompose(failure -> scan.skipEvictedEvents(requireNonNullElse(failure.getCause(), failure))
+                        ? search.get()
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** After a fetch of evicted history {@code scan} resumes, and the response starts over. */

@@ -85,7 +85,7 @@ final class SearchResponse {
                 && output.getBytes().size() < HistoryScan.MAX_PAGE_BYTES) {
             advanceHit(hits.get(hitIndex));
         } else {
-            endResults(hitIndex < hits.size() ? hits.get(hitIndex - 1) : null);
+            endResults(hitIndex < hits.size() || scan.hasSkippedEvents() ? hits.get(hitIndex - 1) : null);
         }
         return null;
     }
@@ -188,7 +188,11 @@ final class SearchResponse {
 
     /** {@code lastHit} is null on the last page. */
     private void endResults(@Nullable SearchHit lastHit) {
-        output.endArray().writeNumber("count", scan.getMatchCount());
+        output.endArray();
+        Integer matchCount = scan.getMatchCount();
+        if (matchCount != null) {
+            output.writeNumber("count", matchCount);
+        }
         if (lastHit != null) {
             output.writeString("next_batch", lastHit.toString());
         }

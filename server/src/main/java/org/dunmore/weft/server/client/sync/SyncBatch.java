@@ -227,7 +227,12 @@ final class SyncBatch {
             readRoom(planned);
         } catch (EvictedContentException e) {
             keepRoomPending(planned);
-            e.runAfterFetch(user::scheduleWake);
+            var _ = e.getFetch().thenAccept(isFetched -> {
+                if (!isFetched && planned.options.isPartialView()) {
+                    user.unfetchedRoomNumbers.add(planned.room.view().getRoom().getNumber());
+                }
+                user.scheduleWake();
+            });
         }
     }
 
@@ -323,7 +328,11 @@ final class SyncBatch {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
         RoomUpdate update = new RoomUpdate(services, reader, planned.options, getHeldEndPosition(0));
-        boolean isPaged = reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
+        int roomNumber = reader.getRoom().getNumber();
+        // A window ends before evicted history, so a partial view gets a leave although no holder is reachable.
+        boolean skipsEvictedHistory = planned.options.isPartialView() && user.unfetchedRoomNumbers.contains(roomNumber);
+        boolean isPaged = !skipsEvictedHistory
+                && reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
         // A resent window ends at the cursor, so that the events after it still arrive without a gap.
         int endPosition = Math.min(
                 isPaged ? cursor.position() : Integer.MAX_VALUE, reader.access().getEndPosition());
@@ -334,6 +343,9 @@ final class SyncBatch {
             addUpdate(planned, reader, update);
         } else if (update.skipToWindow(cursor, endPosition, maxBytes, deadlineNanos)) {
             addUpdate(planned, reader, update);
+            if (skipsEvictedHistory) {
+                user.unfetchedRoomNumbers.remove(roomNumber);
+            }
         } else {
             deferRoom(planned);
         }
