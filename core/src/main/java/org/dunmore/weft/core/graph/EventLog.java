@@ -167,8 +167,10 @@ final class EventLog implements RowContext {
             return encoder.apply(new StoredEvent(
                     this, segment.data.getBuffer(), segment.rowOffsets[rowIndex], startPosition + rowIndex));
         });
-        caches.segments().removeSegment(roomNumber, startPosition);
-        storeSegment(startPosition, rewritten, COMPRESSION);
+        if (!rewritten.hasSameRows(segment)) {
+            caches.segments().removeSegment(roomNumber, startPosition);
+            storeSegment(startPosition, rewritten, COMPRESSION);
+        }
     }
 
     /** Deletes the stored rows of the tail that a full segment or an erasure has superseded. */

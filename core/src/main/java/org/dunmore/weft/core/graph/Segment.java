@@ -71,6 +71,16 @@ final class Segment {
         return copy;
     }
 
+    boolean hasSameRows(Segment other) {
+        return Arrays.equals(
+                data.getBuffer(),
+                startOffset,
+                data.size(),
+                other.data.getBuffer(),
+                other.startOffset,
+                other.data.size());
+    }
+
     void appendRow(ByteWriter row) {
         data.writeVarint(row.size());
         addOffset(data.size());

@@ -139,6 +139,12 @@ final class ArchiveAuditor {
                 endMillis = context.scheduler().getNow();
                 return;
             }
+            if (context.rooms().findRoom(page.getFirst().roomNumber()) == null) {
+                nextKey = Table.EVICTED_CHUNKS.createKey(page.getFirst().roomNumber() + 1);
+                alarm.wakeAfter(1);
+                return;
+            }
+            page.removeIf(reference -> context.rooms().findRoom(reference.roomNumber()) == null);
             var _ = archive.sendRequest(
                             new ArchiveMessage.CheckChunks(page.stream()
                                     .map(ChunkReference::computeName)

@@ -3,13 +3,20 @@ package org.dunmore.weft.federation.archive;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.ChunkReference;
 import org.dunmore.weft.core.graph.HistoryChunk;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
@@ -34,7 +41,21 @@ final class ArchiveChannel {
     /** The timeout is this, plus a millisecond for each byte that is being stored. */
     private static final long RESPONSE_TIMEOUT_MILLIS = 15_000;
 
+    /** The order in which members are asked for old contents. */
+    static final Comparator<ArchiveChannel> MEMBER_ORDER = Comparator.comparing(ArchiveChannel::hasRecentlyFailed)
+            .thenComparing(member -> !member.isConnected())
+            .thenComparingLong(member -> -member.proofMillis)
+            .thenComparing(ArchiveChannel::isOverWan);
+
     private record Call(ArchiveMessage request, CompletableFuture<Result> result) {}
+
+    /**
+     * The answer of a member.
+     *
+     * @param answerCount the length of the prefix of the request that it covers, or 0 after a failure
+     * @param contentsByPosition the contents that match their events' IDs
+     */
+    record Contents(int answerCount, Map<Integer, byte[]> contentsByPosition) {}
 
     private record SentCall(Call call, long sentMillis) {}
 
@@ -49,6 +70,9 @@ final class ArchiveChannel {
     private int window = 1;
     private long progressMillis;
     private long failureMillis = Scheduler.DISTANT_PAST;
+
+    /** When the server last delivered the content of an old event. */
+    private long proofMillis = Scheduler.DISTANT_PAST;
 
     ArchiveChannel(Scheduler scheduler, PeerManager peers, String serverName) {
         this.scheduler = scheduler;
@@ -72,6 +96,16 @@ final class ArchiveChannel {
 
     void recordFailure() {
         failureMillis = scheduler.getNow();
+    }
+
+    boolean isConnected() {
+        Peer peer = peers.getDirectory().findPeer(serverName);
+        return peer != null && peer.isConnected();
+    }
+
+    boolean isOverWan() {
+        Peer peer = peers.getDirectory().findPeer(serverName);
+        return peer == null || peer.isOverWan();
     }
 
     /** Completes with {@link Outcome#UNAVAILABLE} after a timeout. An urgent request precedes all queued ones. */
@@ -104,6 +138,40 @@ final class ArchiveChannel {
                         result.outcome() == Outcome.OK && HistoryChunk.openChunk(reference, result.payload()) == null
                                 ? new Result(Outcome.MISSING)
                                 : result);
+    }
+
+    /** Asks a member of {@code room} for the contents of the events at {@code positions}. */
+    CompletableFuture<Contents> fetchContents(Room room, List<Integer> positions, boolean isUrgent) {
+        List<EventId> eventIds = positions.stream()
+                .map(position -> room.getEvent(position).getId())
+                .toList();
+        return sendRequest(new ArchiveMessage.FetchContents(room.getId(), eventIds), isUrgent)
+                .thenApply(result -> {
+                    Contents contents = verifyContents(room, positions, result.payload());
+                    if (contents.answerCount == 0) {
+                        recordFailure();
+                    } else if (!contents.contentsByPosition.isEmpty()) {
+                        proofMillis = scheduler.getNow();
+                    }
+                    return contents;
+                });
+    }
+
+    private static Contents verifyContents(Room room, List<Integer> positions, byte[] payload) {
+        Map<Integer, byte[]> contentsByPosition = new HashMap<>();
+        ByteReader reader = new ByteReader(payload);
+        int count = 0;
+        try {
+            for (; count < positions.size() && reader.getRemaining() > 0 && !room.isDeleted(); count++) {
+                byte[] content = reader.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "content length");
+                if (room.isContentOf(room.getEvent(positions.get(count)), content)) {
+                    contentsByPosition.put(positions.get(count), content);
+                }
+            }
+        } catch (MalformedDataException _) {
+            return new Contents(0, Map.of());
+        }
+        return new Contents(count, contentsByPosition);
     }
 
     void handleResult(int requestId, Result result) {

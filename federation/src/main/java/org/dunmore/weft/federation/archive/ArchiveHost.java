@@ -2,6 +2,7 @@ package org.dunmore.weft.federation.archive;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -17,6 +18,7 @@ import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
 import org.dunmore.weft.federation.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the chunks of the servers that the operator has named, and serves contents to a room's members. */
 final class ArchiveHost {
@@ -30,7 +32,15 @@ final class ArchiveHost {
     private final ArchiveSettings settings;
     private final BooleanSupplier storageAvailable;
 
-    ArchiveHost(NodeContext context, ArchiveSettings settings, BooleanSupplier storageAvailable) {
+    /** Tests whether this server is about to evict the event at a position. */
+    private final BiPredicate<Room, Integer> isEvicting;
+
+    ArchiveHost(
+            NodeContext context,
+            ArchiveSettings settings,
+            BooleanSupplier storageAvailable,
+            BiPredicate<Room, Integer> isEvicting) {
+        this.isEvicting = isEvicting;
         this.context = context;
         this.settings = settings;
         this.storageAvailable = storageAvailable;
@@ -92,6 +102,7 @@ final class ArchiveHost {
         };
     }
 
+    /** An empty ciphertext deletes the chunk. */
     private Outcome storeChunk(String ownerName, ArchiveMessage.StoreChunk chunk) {
         if (!settings.clientNames().contains(ownerName)) {
             return Outcome.FORBIDDEN;
@@ -102,15 +113,23 @@ final class ArchiveHost {
                 Table.HOSTED_CHUNK_TOTALS.startKey().writeString(ownerName).toByteArray();
         byte[] replaced = store.get(chunkKey);
         byte[] storedTotal = store.get(totalKey);
+        byte[] ciphertext = chunk.ciphertext().length == 0 ? null : chunk.ciphertext();
         long totalBytes = (storedTotal == null ? 0 : ByteReader.getLong(storedTotal, 0))
-                + chunk.ciphertext().length
-                + (replaced == null ? ROW_OVERHEAD_BYTES : -replaced.length);
-        if (totalBytes > settings.quotaBytes() || !storageAvailable.getAsBoolean()) {
+                + countRowBytes(ciphertext)
+                - countRowBytes(replaced);
+        if (ciphertext == null) {
+            store.delete(chunkKey);
+        } else if (totalBytes > settings.quotaBytes() || !storageAvailable.getAsBoolean()) {
             return Outcome.FULL;
+        } else {
+            store.put(chunkKey, ciphertext);
         }
-        store.put(chunkKey, chunk.ciphertext());
         store.put(totalKey, new ByteWriter().writeLong(totalBytes).toByteArray());
         return Outcome.OK;
+    }
+
+    private static long countRowBytes(byte @Nullable [] ciphertext) {
+        return ciphertext == null ? 0 : ROW_OVERHEAD_BYTES + ciphertext.length;
     }
 
     private Result readContents(String serverName, ArchiveMessage.FetchContents fetch) {
@@ -125,6 +144,10 @@ final class ArchiveHost {
         ByteWriter contents = new ByteWriter();
         for (EventId eventId : fetch.eventIds()) {
             int position = room.findPosition(eventId);
+            if (isEvicting.test(room, position)) {
+                // The requester may be about to evict it too, and would take the content for a second copy.
+                return new Result(Outcome.UNAVAILABLE);
+            }
             StoredEvent event = position < 0 ? null : room.getEvent(position);
             byte[] content = event == null || event.isEvicted()
                     ? new byte[0]

@@ -13,34 +13,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.codec.MalformedDataException;
-import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.ChunkReference;
 import org.dunmore.weft.core.graph.FetchedChunks;
 import org.dunmore.weft.core.graph.HistoryChunk;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.peer.Peer;
-import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.dunmore.weft.federation.wire.ArchiveMessage;
-import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
-import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the chunks that reads have missed: from an archive, or else their contents from the room's members. */
 final class ChunkFetcher implements FetchedChunks.Fetcher {
     private static final int MAX_FETCH_COUNT = 512;
     private static final int MAX_READ_AHEAD_COUNT = 16;
-    private static final int MAX_ASKED_MEMBERS = 3;
+    private static final int MAX_ASKED_MEMBERS = 32;
+
+    /** Each of these has cost a timeout, whereas a member that lacks a content answers at once. */
+    private static final int MAX_SILENT_MEMBERS = 3;
+
     private static final long FAILURE_DELAY_MILLIS = 2000;
 
     private final NodeContext context;
-    private final PeerManager peers;
     private final List<ArchiveChannel> archives;
     private final Function<String, ArchiveChannel> channels;
     private final ArchiveAuditor auditor;
@@ -50,13 +44,11 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
 
     ChunkFetcher(
             NodeContext context,
-            PeerManager peers,
             List<ArchiveChannel> archives,
             Function<String, ArchiveChannel> channels,
             ArchiveAuditor auditor,
             Runnable pollRequester) {
         this.context = context;
-        this.peers = peers;
         this.archives = archives;
         this.channels = channels;
         this.auditor = auditor;
@@ -95,7 +87,7 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
         boolean asksMembers = cache.findChunk(reference) == null;
         // The read that has missed may be inside a scan of the store.
         scheduler.scheduleAction(scheduler.getNow(), () -> {
-            askNextSource(reference, listSources(reference, asksMembers).iterator(), isUrgent, finisher);
+            new Fetch(reference, listSources(reference, asksMembers).iterator(), isUrgent, finisher).askNextSource();
             if (isUrgent) {
                 readAhead(reference, true);
                 readAhead(reference, false);
@@ -139,7 +131,7 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
     /** Lists the archives and then some members, connected ones first. Those that failed last come last. */
     private List<Source> listSources(ChunkReference reference, boolean includesMembers) {
         Room room = context.rooms().findRoom(reference.roomNumber());
-        Comparator<ArchiveChannel> order = Comparator.comparing((ArchiveChannel channel) -> !isConnected(channel))
+        Comparator<ArchiveChannel> order = Comparator.comparing((ArchiveChannel channel) -> !channel.isConnected())
                 .thenComparingLong(ArchiveChannel::getFailureMillis);
         List<Source> sources = new ArrayList<>();
         archives.stream().sorted(order).forEach(archive -> sources.add(new Source(archive, true)));
@@ -147,7 +139,7 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
             room.getServers().getJoinedServers().stream()
                     .filter(name -> !name.equals(context.getServerName()))
                     .map(channels)
-                    .sorted(order)
+                    .sorted(ArchiveChannel.MEMBER_ORDER)
                     .limit(MAX_ASKED_MEMBERS)
                     .forEach(member -> sources.add(new Source(member, false)));
         }
@@ -156,70 +148,74 @@ final class ChunkFetcher implements FetchedChunks.Fetcher {
         return sources;
     }
 
-    private boolean isConnected(ArchiveChannel channel) {
-        Peer peer = peers.getDirectory().findPeer(channel.getServerName());
-        return peer != null && peer.isConnected();
-    }
+    /** The fetch of one chunk. Different members may have kept different parts of it. */
+    private final class Fetch {
+        private final ChunkReference reference;
+        private final Iterator<Source> sources;
+        private final boolean isUrgent;
+        private final Consumer<@Nullable HistoryChunk> finisher;
+        private final SortedMap<Integer, HistoryChunk.Entry> entries = new TreeMap<>();
+        private int silentMemberCount;
 
-    private void askNextSource(
-            ChunkReference reference,
-            Iterator<Source> sources,
-            boolean isUrgent,
-            Consumer<@Nullable HistoryChunk> finisher) {
-        Room room = context.rooms().findRoom(reference.roomNumber());
-        if (room == null || !sources.hasNext()) {
-            finisher.accept(null);
-            return;
+        Fetch(
+                ChunkReference reference,
+                Iterator<Source> sources,
+                boolean isUrgent,
+                Consumer<@Nullable HistoryChunk> finisher) {
+            this.reference = reference;
+            this.sources = sources;
+            this.isUrgent = isUrgent;
+            this.finisher = finisher;
         }
-        Source source = sources.next();
-        Consumer<@Nullable HistoryChunk> consumer = chunk -> {
-            if (chunk != null) {
-                finisher.accept(chunk);
-            } else {
-                source.channel.recordFailure();
-                askNextSource(reference, sources, isUrgent, finisher);
-            }
-        };
-        if (source.isArchive) {
-            var _ = auditor.fetchChunk(source.channel, reference, isUrgent)
-                    .thenAccept(result -> consumer.accept(HistoryChunk.openChunk(reference, result.payload())));
-            return;
-        }
-        List<Integer> positions = IntStream.range(reference.startPosition(), reference.endPosition())
-                .filter(position -> room.getEvent(position).isEvicted())
-                .boxed()
-                .toList();
-        var _ = source.channel
-                .sendRequest(
-                        new ArchiveMessage.FetchContents(
-                                room.getId(),
-                                positions.stream()
-                                        .map(position -> room.getEvent(position).getId())
-                                        .toList()),
-                        isUrgent)
-                .thenAccept(result -> consumer.accept(verifyContents(room, positions, result)));
-    }
 
-    /** Returns null unless {@code result} has the content of each event at {@code positions} that is not erased. */
-    private static @Nullable HistoryChunk verifyContents(Room room, List<Integer> positions, Result result) {
-        if (room.isDeleted() || result.outcome() != Outcome.OK) {
-            return null;
-        }
-        SortedMap<Integer, HistoryChunk.Entry> entries = new TreeMap<>();
-        ByteReader reader = new ByteReader(result.payload());
-        try {
-            for (int position : positions) {
-                StoredEvent event = room.getEvent(position);
-                byte[] content = reader.readSizedBytes(EventBody.MAX_CONTENT_BYTES, "content length");
-                if (room.isContentOf(event, content)) {
-                    entries.put(position, new HistoryChunk.Entry(content, new byte[0]));
-                } else if (event.getErasure() == null) {
-                    return null;
+        void askNextSource() {
+            Room room = context.rooms().findRoom(reference.roomNumber());
+            while (room != null && sources.hasNext()) {
+                Source source = sources.next();
+                if (source.isArchive) {
+                    askArchive(source.channel);
+                    return;
+                }
+                if (silentMemberCount < MAX_SILENT_MEMBERS) {
+                    askMember(source.channel, room);
+                    return;
                 }
             }
-        } catch (MalformedDataException _) {
-            return null;
+            finisher.accept(null);
         }
-        return new HistoryChunk(entries);
+
+        private void askArchive(ArchiveChannel archive) {
+            var _ = auditor.fetchChunk(archive, reference, isUrgent).thenAccept(result -> {
+                HistoryChunk chunk = HistoryChunk.openChunk(reference, result.payload());
+                if (chunk != null) {
+                    finisher.accept(chunk);
+                } else {
+                    archive.recordFailure();
+                    askNextSource();
+                }
+            });
+        }
+
+        private void askMember(ArchiveChannel member, Room room) {
+            List<Integer> positions = IntStream.range(reference.startPosition(), reference.endPosition())
+                    .filter(position -> room.getEvent(position).isEvicted() && !entries.containsKey(position))
+                    .boxed()
+                    .toList();
+            var _ = member.fetchContents(room, positions, isUrgent).thenAccept(contents -> {
+                contents.contentsByPosition()
+                        .forEach((position, content) ->
+                                entries.put(position, new HistoryChunk.Entry(content, new byte[0])));
+                silentMemberCount += contents.answerCount() == 0 ? 1 : 0;
+                if (!room.isDeleted()
+                        && contents.answerCount() > 0
+                        && positions.stream()
+                                .allMatch(position -> entries.containsKey(position)
+                                        || room.getEvent(position).getErasure() != null)) {
+                    finisher.accept(new HistoryChunk(entries));
+                } else {
+                    askNextSource();
+                }
+            });
+        }
     }
 }

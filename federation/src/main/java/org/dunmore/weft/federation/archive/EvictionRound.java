@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.event.EventId;
@@ -21,6 +24,7 @@ import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
+import org.jspecify.annotations.Nullable;
 
 /** Evicts the oldest segments of all rooms, a batch at a time, until it has moved enough bytes or an archive fails. */
 final class EvictionRound {
@@ -31,36 +35,61 @@ final class EvictionRound {
     /** A room with segments below {@code endPosition} to evict, the first of which ends at about {@code timestamp}. */
     private record Candidate(Room room, int endPosition, long timestamp, boolean hasDeliveredOwnEvents) {}
 
+    /** The range of {@code candidate} that is being evicted, of which only the events at {@code isPermitted} positions may go. */
+    private record Batch(Candidate candidate, int startPosition, int endPosition, IntPredicate isPermitted) {}
+
     private final NodeContext context;
     private final HolderCounter holders;
     private final List<ArchiveChannel> archives;
+    private final Function<String, ArchiveChannel> channels;
     private final ObjIntConsumer<Room> evictionListener;
     private final long targetBytes;
+    private final int residentCount;
     private final PriorityQueue<Candidate> candidates = new PriorityQueue<>(
             Comparator.comparingLong(Candidate::timestamp).thenComparingInt(candidate -> candidate.room.getNumber()));
     private final CompletableFuture<EvictionReport> report = new CompletableFuture<>();
     private long evictedBytes;
-    private int undeliveredRoomCount;
+    private final List<Room> undeliveredRooms = new ArrayList<>();
+    private BooleanSupplier cursorRewinder = () -> false;
+    private @Nullable Batch runningBatch;
 
     EvictionRound(
             NodeContext context,
             HolderCounter holders,
             List<ArchiveChannel> archives,
+            Function<String, ArchiveChannel> channels,
             ObjIntConsumer<Room> evictionListener,
-            long targetBytes) {
+            long targetBytes,
+            int residentCount) {
         this.evictionListener = evictionListener;
         this.context = context;
         this.holders = holders;
         this.archives = archives;
+        this.channels = channels;
         this.targetBytes = targetBytes;
+        this.residentCount = residentCount;
     }
 
-    CompletableFuture<EvictionReport> startRound(int residentCount) {
+    /** {@code rewinder} runs when no room has a further segment, and returns whether it has rewound their cursors. */
+    CompletableFuture<EvictionReport> startRound(BooleanSupplier rewinder) {
+        cursorRewinder = rewinder;
+        addAllRooms();
+        return report;
+    }
+
+    /** Returns whether the event at {@code position} may become a stub without a further question to the members. */
+    boolean isEvicting(Room room, int position) {
+        return runningBatch != null
+                && runningBatch.candidate.room.equals(room)
+                && position >= runningBatch.startPosition
+                && position < runningBatch.endPosition;
+    }
+
+    private void addAllRooms() {
         for (Room room : context.rooms().getRooms()) {
             addCandidate(room, (room.getLength() - residentCount) & -EvictedHistory.SEGMENT_LENGTH, false);
         }
         scheduleStep(this::selectRoom);
-        return report;
     }
 
     private void addCandidate(Room room, int endPosition, boolean hasDeliveredOwnEvents) {
@@ -82,30 +111,52 @@ final class EvictionRound {
     }
 
     private void selectRoom() {
+        runningBatch = null;
         Candidate candidate = candidates.poll();
         if (evictedBytes >= targetBytes) {
-            finishRound("");
+            finishRound("", false);
+        } else if (candidate == null && cursorRewinder.getAsBoolean()) {
+            undeliveredRooms.clear();
+            addAllRooms();
         } else if (candidate == null) {
             finishRound(
-                    undeliveredRoomCount == 0
-                            ? "no further history can be evicted"
-                            : "no other member has confirmed this server's events in " + undeliveredRoomCount
-                                    + " of the rooms with old history (a sole archive does not count)");
+                    describeRemainder(),
+                    undeliveredRooms.stream()
+                            .allMatch(room -> listOtherMembers(room).isEmpty()));
         } else if (candidate.room.isDeleted()) {
             scheduleStep(this::selectRoom);
         } else if (candidate.hasDeliveredOwnEvents) {
-            extendBatch(candidate, candidate.room.getEvictedHistory().getCursor(), new ArrayList<>());
+            startBatch(candidate);
         } else {
             var _ = confirmOwnEvents(candidate.room, candidate.endPosition)
                     .thenAccept(isDelivered -> scheduleStep(() -> {
                         if (isDelivered) {
                             addCandidate(candidate.room, candidate.endPosition, true);
                         } else {
-                            undeliveredRoomCount++;
+                            undeliveredRooms.add(candidate.room);
                         }
                         selectRoom();
                     }));
         }
+    }
+
+    private String describeRemainder() {
+        if (!undeliveredRooms.isEmpty()) {
+            return "no other member has confirmed this server's events in " + undeliveredRooms.size()
+                    + " of the rooms with old history (a sole archive does not count)";
+        }
+        return archives.size() > 1
+                ? "no further history can be evicted"
+                : "no further history can be evicted (with one archive, the last member that holds a message keeps it)";
+    }
+
+    /** Omits a sole archive, which keeps the chunks and its copy of the room on the same disk. */
+    private List<ArchiveChannel> listOtherMembers(Room room) {
+        return room.getServers().getJoinedServers().stream()
+                .filter(name -> !name.equals(context.getServerName()))
+                .map(channels)
+                .filter(member -> !archives.equals(List.of(member)))
+                .toList();
     }
 
     /** Completes with whether another member holds each own event below {@code endPosition}. A lost disk takes the chunks' keys along. */
@@ -130,20 +181,50 @@ final class EvictionRound {
         return result;
     }
 
-    private void extendBatch(Candidate candidate, int startPosition, List<EvictedHistory.Plan> plans) {
+    /** Two disks must hold each content afterwards: two archives, or the sole archive and another member. */
+    private void startBatch(Candidate candidate) {
+        Room room = candidate.room;
+        int startPosition = room.getEvictedHistory().getCursor();
+        int endPosition =
+                Math.min(candidate.endPosition, startPosition + MAX_BATCH_SEGMENTS * EvictedHistory.SEGMENT_LENGTH);
+        Batch batch = new Batch(candidate, startPosition, endPosition, _ -> true);
+        if (archives.size() > 1) {
+            extendBatch(batch, startPosition, new ArrayList<>());
+            return;
+        }
+        runningBatch = batch;
+        var _ = new SecondCopyCheck(
+                        context.scheduler(),
+                        room,
+                        room.getEvictedHistory().listRuns(startPosition, endPosition),
+                        listOtherMembers(room))
+                .startCheck()
+                .thenAccept(provenPositions -> scheduleStep(() -> {
+                    if (provenPositions.isPresent()) {
+                        extendBatch(
+                                new Batch(candidate, startPosition, endPosition, provenPositions.get()::get),
+                                startPosition,
+                                new ArrayList<>());
+                    } else {
+                        undeliveredRooms.add(candidate.room);
+                        selectRoom();
+                    }
+                }));
+    }
+
+    private void extendBatch(Batch batch, int startPosition, List<EvictedHistory.Plan> plans) {
+        Candidate candidate = batch.candidate;
         if (candidate.room.isDeleted()) {
             selectRoom();
             return;
         }
         evictionListener.accept(candidate.room, startPosition);
-        plans.add(candidate.room.getEvictedHistory().planEviction(startPosition));
+        plans.add(candidate.room.getEvictedHistory().planEviction(startPosition, batch.isPermitted));
         long byteCount =
                 plans.stream().mapToLong(EvictedHistory.Plan::countBytes).sum();
         int nextPosition = startPosition + EvictedHistory.SEGMENT_LENGTH;
-        if (nextPosition < candidate.endPosition
-                && plans.size() < MAX_BATCH_SEGMENTS
-                && byteCount < Math.min(MAX_BATCH_BYTES, targetBytes - evictedBytes)) {
-            scheduleStep(() -> extendBatch(candidate, nextPosition, plans));
+        if (nextPosition < batch.endPosition && byteCount < Math.min(MAX_BATCH_BYTES, targetBytes - evictedBytes)) {
+            scheduleStep(() -> extendBatch(batch, nextPosition, plans));
             return;
         }
         List<HistoryChunk.Sealed> chunks =
@@ -155,7 +236,7 @@ final class EvictionRound {
                     (other, outcome) -> outcome == Outcome.OK ? other : describeFailure(archive, outcome));
         }
         var _ = obstacle.thenAccept(text -> scheduleStep(
-                text.isEmpty() ? () -> applyNextPlan(candidate, plans.iterator()) : () -> finishRound(text)));
+                text.isEmpty() ? () -> applyNextPlan(candidate, plans.iterator()) : () -> finishRound(text, false)));
     }
 
     /** Stores {@code chunks} and reads a random one back, which exposes an archive that confirms without storing. */
@@ -201,7 +282,8 @@ final class EvictionRound {
         }
     }
 
-    private void finishRound(String obstacle) {
-        report.complete(new EvictionReport(evictedBytes, obstacle));
+    private void finishRound(String obstacle, boolean isExhausted) {
+        runningBatch = null;
+        report.complete(new EvictionReport(evictedBytes, obstacle, isExhausted));
     }
 }

@@ -39,6 +39,7 @@ public final class DiskBudget {
     private final Database database;
     private final Archives archives;
     private long unpurgedBytes;
+    private boolean isMirrorSuspended;
     private String obstacle = "";
 
     /** The field {@code storage} of the status. docs/reference/admin-api.md defines it. */
@@ -65,6 +66,11 @@ public final class DiskBudget {
 
     void startEnforcing(DiskPurger purger) {
         if (!getArchiveNames().isEmpty()) {
+            // Otherwise each start would copy the files again that the last run had no space for.
+            long usedBytes = database.measureFileBytes();
+            long unmirroredBytes = database.countUnmirroredBytes();
+            setMirrorSuspended(
+                    unmirroredBytes > usedBytes / 4 && usedBytes + unmirroredBytes > computeBudgetBytes(usedBytes));
             scheduleCheck(purger);
         }
     }
@@ -84,6 +90,9 @@ public final class DiskBudget {
                             getArchiveNames().isEmpty()
                                     ? "nothing is evicted, because storage.archives names no server"
                                     : obstacle));
+        }
+        if (isMirrorSuspended) {
+            problems.add("The database has no mirror, because storage.budget_mib leaves no space for one.");
         }
         if (getArchiveNames().isEmpty() && evictedCount > 0) {
             problems.add("History is evicted, but storage.archives names no server. Name its archive again.");
@@ -132,6 +141,9 @@ public final class DiskBudget {
     private CompletableFuture<Void> enforceBudget(DiskPurger purger) {
         long usedBytes = database.measureFileBytes();
         long budgetBytes = computeBudgetBytes(usedBytes);
+        if (isMirrorSuspended && 2 * usedBytes < (long) (TARGET_SHARE * budgetBytes)) {
+            setMirrorSuspended(false);
+        }
         if (usedBytes < (long) (START_SHARE * budgetBytes)) {
             setObstacle("");
             return CompletableFuture.completedFuture(null);
@@ -140,13 +152,27 @@ public final class DiskBudget {
                 .thenCompose(report -> {
                     setObstacle(report.obstacle());
                     unpurgedBytes += FREED_BYTES_PER_EVICTED_BYTE * report.evictedBytes();
-                    if (unpurgedBytes < usedBytes / MAX_WRITE_AMPLIFICATION) {
-                        return CompletableFuture.completedFuture(null);
-                    }
-                    return purger.repeatSlice(new TransactionSweep(context)::sweepSlice, 1)
-                            .thenCompose(_ -> purger.purgeDisk())
-                            .thenRun(() -> unpurgedBytes = 0);
+                    return purgeIfWorthwhile(purger, usedBytes).thenRun(() -> {
+                        if (report.isExhausted() && database.measureFileBytes() >= (long) (START_SHARE * budgetBytes)) {
+                            setMirrorSuspended(true);
+                        }
+                    });
                 });
+    }
+
+    private CompletableFuture<Void> purgeIfWorthwhile(DiskPurger purger, long usedBytes) {
+        if (unpurgedBytes < usedBytes / MAX_WRITE_AMPLIFICATION) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return purger.repeatSlice(new TransactionSweep(context)::sweepSlice, 1)
+                .thenCompose(_ -> purger.purgeDisk())
+                .thenRun(() -> unpurgedBytes = 0);
+    }
+
+    /** The mirror takes only space that is spare. Under the default budget, the disk's free space decides that. */
+    private void setMirrorSuspended(boolean isSuspended) {
+        isMirrorSuspended = isSuspended && context.config().storage().budgetBytes() > 0;
+        database.setMirrorSuspended(isMirrorSuspended);
     }
 
     private void setObstacle(String text) {

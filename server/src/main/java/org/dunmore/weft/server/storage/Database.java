@@ -228,6 +228,11 @@ public final class Database implements AutoCloseable {
         return requireNonNull(scrubber);
     }
 
+    /** While {@code isSuspended}, the mirror keeps only the write-ahead log and the manifest. It acts within a second. */
+    public void setMirrorSuspended(boolean isSuspended) {
+        getScrubber().setOverBudget(isSuspended);
+    }
+
     /** Returns the bytes of the data files that have no second copy on this disk. */
     public long countUnmirroredBytes() {
         try {

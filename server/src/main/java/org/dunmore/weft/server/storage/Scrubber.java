@@ -42,6 +42,9 @@ final class Scrubber implements AutoCloseable {
     /** Whether the mirror lacks pages, or took some from files that may have been damaged by then. */
     private boolean hasUnverifiedPages;
 
+    /** Whether the disk budget has no space for the mirror. */
+    private volatile boolean isOverBudget;
+
     Scrubber(Database database, Mirror mirror) {
         this.database = database;
         this.mirror = mirror;
@@ -85,14 +88,21 @@ final class Scrubber implements AutoCloseable {
         }
     }
 
+    void setOverBudget(boolean value) {
+        isOverBudget = value;
+    }
+
     /** Gives the mirror only the space that messages do not need, and copies the files that it lacks. */
     void maintainMirror(LongSupplier freeBytes) throws IOException {
         sliceStartNanos = System.nanoTime();
-        if (mirror.isReduced() && freeBytes.getAsLong() - mirror.countUncopiedBytes() >= 2 * MIN_FREE_BYTES) {
+        if (mirror.isReduced()
+                && !isOverBudget
+                && freeBytes.getAsLong() - mirror.countUncopiedBytes() >= 2 * MIN_FREE_BYTES) {
             mirror.setReduced(false);
         }
         while (pauseIfDue()) {
-            if (!mirror.isReduced() && freeBytes.getAsLong() - mirror.countUncopiedBytes() < MIN_FREE_BYTES) {
+            if (!mirror.isReduced()
+                    && (isOverBudget || freeBytes.getAsLong() - mirror.countUncopiedBytes() < MIN_FREE_BYTES)) {
                 mirror.setReduced(true);
             }
             if (mirror.mayHaveObsoleteCopies()) {

@@ -1,16 +1,20 @@
 package org.dunmore.weft.server.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
@@ -25,6 +29,8 @@ class DiskBudgetTest extends FederationFixture {
 
     private final List<String> texts = new ArrayList<>();
     private JsonClient bob;
+    private JsonClient dave;
+    private String daveToken;
     private String firstId;
     private String earlyToken;
 
@@ -34,9 +40,13 @@ class DiskBudgetTest extends FederationFixture {
         configureStorage("south", "");
         federation.addServer("hq");
         configureStorage("hq", "archive_clients = [\"north\"]");
+        dave = federation.registerUser("north", "dave");
+        TrainingRun.joinRoom(dave, roomId, "north");
+        daveToken = dave.get("/sync").path("next_batch").asString();
         runOn("north", "backup", directory.resolve("early-backup"));
         earlyToken = alice.get("/sync").path("next_batch").asString();
         firstId = sendText("first-secret-text");
+        dave.post("/rooms/" + roomId + "/leave", Map.of());
         Random random = new Random(1);
         while (texts.size() < MESSAGE_COUNT) {
             byte[] bytes = new byte[texts.size() % 10 == 0 ? 6000 : 60];
@@ -148,6 +158,66 @@ class DiskBudgetTest extends FederationFixture {
         federation.startServer("hq");
         assertThat(runOn("north", "erase")).doesNotContain("Still stored");
         assertThat(readAllTexts(alice)).doesNotContain(texts.removeFirst()).endsWith(texts.toArray(String[]::new));
+    }
+
+    @Test
+    void searchWithoutAHolderReturnsTheLocalHitsAndNoLastPage() throws Exception {
+        String localId = sendText("last-secret-text");
+        federation.stopServer("hq");
+        federation.stopServer("south");
+        restartNorth();
+        Map<String, ?> query = Map.of("search_categories", Map.of("room_events", Map.of("search_term", "secret-text")));
+
+        JsonNode page = alice.post("/search", query).at("/search_categories/room_events");
+
+        assertThat(page.findValuesAsString("event_id")).containsExactly(localId);
+        assertThat(page.has("count")).isFalse();
+        String nextPath = "/search?next_batch=" + page.path("next_batch").asString();
+        assertThatThrownBy(() -> alice.post(nextPath, query)).hasMessageContaining("archive server");
+        federation.startServer("hq");
+        restartNorth();
+        assertThat(alice.post(nextPath, query).findValuesAsString("event_id")).containsExactly(firstId);
+    }
+
+    @Test
+    void partialViewGetsALeaveBehindEvictedMessagesWithoutAHolder() throws Exception {
+        federation.stopServer("hq");
+        federation.stopServer("south");
+        restartNorth();
+        String path = "/sync?timeout=30000&filter="
+                + URLEncoder.encode("{\"room\":{\"timeline\":{\"limit\":10}}}", UTF_8) + "&since=";
+
+        JsonNode timeline = dave.get(path + daveToken).at("/rooms/leave/" + roomId + "/timeline");
+
+        assertThat(timeline.path("events")
+                        .valueStream()
+                        .map(event -> event.at("/content/membership").asString("")))
+                .endsWith("leave");
+        assertThat(timeline.path("limited").asBoolean()).isTrue();
+        federation.startServer("hq");
+        restartNorth();
+        assertThat(dave.get("/rooms/" + roomId + "/messages?dir=b&from="
+                                + timeline.path("prev_batch").asString())
+                        .findValuesAsString("event_id"))
+                .contains(firstId);
+    }
+
+    @Test
+    void mirrorYieldsToTheBudgetAndReturnsWithALargerOne() throws Exception {
+        Path mirror = ServerConfig.load(federation.getConfigFile("north"))
+                .dataDirectory()
+                .resolve("mirror");
+        BooleanSupplier hasTableCopy =
+                () -> Arrays.stream(mirror.toFile().list()).anyMatch(name -> name.contains(".sst"));
+        waitUntil(() -> !hasTableCopy.getAsBoolean()
+                && getStorageStatus().path("problems").toString().contains("has no mirror"));
+
+        Path file = federation.getConfigFile("north");
+        Files.writeString(file, Files.readString(file).replace("budget_mib = 1\n", "budget_mib = 100\n"));
+        restartNorth();
+
+        waitUntil(hasTableCopy::getAsBoolean);
+        assertThat(getStorageStatus().path("problems")).isEmpty();
     }
 
     @Test
