@@ -9,7 +9,7 @@ cd "$(dirname "$(readlink -f "$0")")/.."
 # shellcheck source=scripts/find-jdk.sh
 source scripts/find-jdk.sh
 
-version=$(sed -n 's|^  <version>\(.*\)</version>|\1|p' pom.xml)
+version=$(sed -n 's|^ *<revision>\(.*\)</revision>|\1|p' pom.xml)
 name=weft-$version-linux-$architecture
 staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
