@@ -1,5 +1,7 @@
 # The baseline
 
+> **Superseded** by [the ranked tree](spanning-tree.md). The tag `baseline` keeps its code.
+
 The tag `baseline` is commit `1f4b779`. It is the first version in which the demo, the tests of that time and both real clients pass.
 Each origin pushes its own events to every member, every event carries a signature that every receiver checks, and each server
 pulls a gap for itself from a peer that announced it. It already has the columnar pack format and the generational ID index, so it

@@ -1,5 +1,7 @@
 # State resolution that respects causality
 
+> **Superseded for new rooms** by [registers](registers.md). Rooms of the earlier versions still use it.
+
 ## Problem
 
 On real servers a heal undid a ban whose author was later demoted, a join of a room that was later closed, and any change with an early

@@ -1,6 +1,6 @@
 # What the correctness fixes cost together
 
-Each `bug-*.md` file has the cost of its fix in availability and formats. This file has their sum in time, bytes and memory, from d310361 to 2070d4e. The fixes are kept whatever it is.
+Each file in `bugs/` has the cost of its fix in availability and formats. This file has their sum in time, bytes and memory, from d310361 to 2070d4e. The fixes are kept whatever it is.
 
 | Median of three runs | d310361 | 2070d4e | Ranges overlap |
 |---|---|---|---|

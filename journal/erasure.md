@@ -1,5 +1,7 @@
 # Erasure
 
+> **Partly superseded** by [the quarantine](erasure-quarantine.md), which decides when an origin signs, and by [pulls](proof-pulls.md) for servers without a member.
+
 ## Problem
 
 A redaction only changed what clients saw. On two servers of 9055715, all 2,002 redacted texts were still in both exports and in both servers' files. A text can be in

@@ -1,5 +1,7 @@
 # One fetch scheduler
 
+> **Partly superseded** by [ranges](gap-ranges.md), which replaced the trials of several links.
+
 ## Problem
 
 At 9055715 `unequal-links` took 111 and 120 s, and `hostile-satellite` did not heal in 200 s. A gap followed the tree, whose edges between sites were

@@ -1,5 +1,7 @@
 # Measurements up to `9055715`
 
+> **Superseded** by [the current figures](../docs/performance.md).
+
 These figures come from several commits. Each keeps its method and the target of its time. [performance.md](../docs/performance.md) has the current ones.
 
 *Heal time* runs from the removal of the firewall rules until the slowest honest server serves every event confirmed before that

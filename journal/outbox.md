@@ -1,5 +1,7 @@
 # One outbox
 
+> **Partly superseded** by [the later design of invites](invites.md), which replaced the one-time messages for invites and withdrawals.
+
 ## Problem
 
 Three classes each dialed a server, sent it a message about an event and repeated until a receipt: for a server's own join or leave, for invites and

@@ -1,5 +1,7 @@
 # Importing on several cores, and keeping other work out of a heal
 
+> **Partly superseded** by [a later import](import-redesign.md#sha-256), which hashes with the JDK's digest.
+
 **Problem.** A heal of 200,000 events a side took 1.5 s of one core, and further cores stayed idle. The targets are 1.0 s on one core,
 0.6 s on four, a confirm p99 of 50 ms, and 10 s for 150 servers on one machine. None of them is met; see [Results](#results).
 

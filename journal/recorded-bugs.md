@@ -1,5 +1,7 @@
 # The recorded bugs that remain
 
+> **Superseded** as a list of open bugs by [the known issues](../docs/known-issues.md).
+
 These come from the journal, the documents' limits and the history of the tests at d310361. They were run again at 342f4df, and each that showed has a test of the right behavior, marked
 `@ExpectedToFail`. No fix was tried here; the linked files have the earlier attempts. Times are simulated, and nothing was run on real servers.
 A test whose result depends on timing runs a range of inputs and stops at the first failure, or misses its limit widely. Together the tests take about 3.5 minutes of one core.

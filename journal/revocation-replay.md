@@ -1,5 +1,7 @@
 # The ranked replay, and why it is a room version
 
+> **Superseded for new rooms** by [registers](registers.md). Rooms of version `org.dunmore.weft.1` still use it.
+
 [Repairs](../docs/spec/resolution.md#repairs) restore a lost ban, but not what its target did meanwhile, and they need the ban's server. The [ranked replay](../docs/spec/resolution.md#ranked-replay) removes the cause in new rooms.
 
 ## Attempts

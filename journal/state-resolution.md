@@ -1,5 +1,7 @@
 # State resolution at catch-up speed
 
+> **Superseded for new rooms** by [registers](registers.md). Rooms of the earlier versions still use it.
+
 ## Problem
 
 A heal ingests 200,000 events a side in about one CPU-second. With 5% or 15% of them state changes on 75 servers, most

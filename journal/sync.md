@@ -1,5 +1,7 @@
 # Sync: tokens, state and shared pages
 
+> **Partly superseded** by [short sync tokens](sync-tokens.md), which replaced the vector of cursors.
+
 ## Tokens
 
 `sync-tokens.md` replaced the vector that this section chose.

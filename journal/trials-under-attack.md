@@ -1,5 +1,7 @@
 # Trials on thin links under attack
 
+> **Partly superseded** by [ranges](gap-ranges.md), which replaced the trials of several links.
+
 ## Problem
 
 At d435927, a sweep of 103 generated networks (seeds 101 to 300, at most 50 servers) missed the heal target in 14 and broke P4 in two. Ten misses were heals through

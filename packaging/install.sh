@@ -32,4 +32,4 @@ ln -sf /opt/weft/weft /usr/local/bin/weft
 install -m 0644 /opt/weft/{weft,weft-window}.service /etc/systemd/system
 systemctl daemon-reload
 systemctl try-restart weft
-echo "Installed in /opt/weft. To set up a server, follow /opt/weft/docs/reference/operations.md."
+echo "Installed in /opt/weft. To set up a server, follow /opt/weft/docs/guide/install.md."

@@ -25,7 +25,7 @@ PATH=/usr/local/bin:/usr/sbin:$PATH
 
 touch server.key docs/root.key
 ./install.sh
-[[ -f /opt/weft/docs/reference/operations.md ]] || fail_test "install.sh did not copy the release"
+[[ -f /opt/weft/docs/guide/install.md ]] || fail_test "install.sh did not copy the release"
 [[ -z $(find /opt -name '*.key') ]] || fail_test "install.sh copied a key"
 
 touch /opt/weft/root.key

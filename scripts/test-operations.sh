@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: test-operations.sh [ARCHIVE]. Unpacks a release archive outside the checkout, runs the shell block of its
-# docs/reference/operations.md as written, chats between the three servers, tries HTTPS and a restore, and runs the demo.
+# Usage: test-operations.sh [ARCHIVE]. Unpacks a release archive outside the checkout, runs the last shell block of its
+# docs/guide/try.md as written, chats between the three servers, tries HTTPS and a restore, and runs the demo.
 set -euo pipefail
 # The page uses fixed ports. Root can keep them apart from other runs on this machine.
 if ((EUID == 0)) && [[ -z ${WEFT_UNSHARED-} ]]; then
@@ -12,7 +12,9 @@ source scripts/test-functions.sh
 directory=$(mktemp -d -t weft-operations-XXXXXX)
 trap 'stop_jobs; rm -rf "$directory"' EXIT
 
-tar --extract --file "${1-$(packaging/create-archive.sh)}" --directory "$directory" --strip-components 1
+archive=${1-$(packaging/create-archive.sh)}
+[[ $archive =~ weft-[0-9]+\.[0-9]+\.[0-9]+-linux- ]] || fail_test "the name of $archive has no release number"
+tar --extract --file "$archive" --directory "$directory" --strip-components 1
 ((EUID != 0)) || scripts/test-install.sh "$directory"
 mkdir "$directory/sites"
 cd "$directory/sites"
@@ -21,7 +23,7 @@ PATH=$directory:$PATH
 weft prepare --help | grep --quiet '^Usage: weft prepare'
 weft prepare
 # shellcheck disable=SC2016 # The backquotes are Markdown.
-eval "$(sed -n '/^```sh$/,/^```$/{/^```/!p}' ../docs/reference/operations.md)"
+eval "$(sed '1,/^## Three servers/d' ../docs/guide/try.md | sed -n '/^```sh$/,/^```$/{/^```/!p}')"
 
 declare -A urls=([north]=http://127.0.0.1:18008 [south]=http://127.0.0.1:18018 [east]=http://127.0.0.1:18028) tokens
 call_site() {

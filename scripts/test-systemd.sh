@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: test-systemd.sh ROOT_DIRECTORY. Boots a copy of that system without a network, installs a release archive in it,
-# and follows docs/reference/operations.md. Needs root, systemd-nspawn and a directory from:
+# and follows docs/guide/install.md. Needs root, systemd-nspawn and a directory from:
 #   debootstrap --variant=minbase --include=systemd-sysv,dbus,sudo,iproute2 stable ROOT_DIRECTORY
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."

@@ -1,0 +1,149 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures and class names are those of its time. [The docs](../docs/README.md) describe the product as it is.
+[`bugs/`](bugs) has a short note for each bug that needed more than a test, named after its symptom. The open ones are in [the known issues](../docs/known-issues.md).
+
+## Heals and dissemination
+
+- [baseline](baseline.md): The first working version: each origin pushes to every member, and each server pulls its own gap. **Superseded** by [spanning-tree](spanning-tree.md).
+- [spanning-tree](spanning-tree.md): A ranked tree for each room in place of Plumtree, so that one copy of a gap crosses a link.
+- [dissemination-comparison](dissemination-comparison.md): Three designs built and measured: the tree, origin-direct delivery and relays.
+- [tree-repair](tree-repair.md): Repairing a room's tree after a cut, or when its edge across a cut is hostile.
+- [direct-delivery](direct-delivery.md): Direct delivery between sites after a cut, in place of a permanent mesh.
+- [unlabeled-hubs](unlabeled-hubs.md): Ranking a hub above its camps without site labels.
+- [member-chains](member-chains.md): Converging when members reach each other only along a chain.
+- [fetch-scheduler](fetch-scheduler.md): One scheduler for fetches outside the tree, which tried all links at once. **Partly superseded** by [gap-ranges](gap-ranges.md).
+- [trials-under-attack](trials-under-attack.md): Limiting those trials on thin links beside hostile members. **Partly superseded** by [gap-ranges](gap-ranges.md).
+- [gap-ranges](gap-ranges.md): Dividing a gap among several sources in disjoint ranges.
+- [flow-control](flow-control.md): Credit for each stream in place of TCP's flow control alone.
+- [live-messages-behind-a-gap](live-messages-behind-a-gap.md): Why a live message waits for the gap that it depends on.
+- [advance-bans](advance-bans.md): A ban stops its target before the backlog has arrived.
+- [read-rights](read-rights.md): What a peer may read while the state is still being resolved.
+- [bundles](bundles.md): A heal through a file, for sites without a link.
+- [outbox](outbox.md): One queue for each recipient of offers and invites, which costs nothing while it is absent. **Partly superseded** by [invites](invites.md).
+
+## Connections and links
+
+- [connection-planner](connection-planner.md): One planner, with budgets, for all dials.
+- [reconnection](reconnection.md): Where the time between a heal and its first pack goes.
+- [congestion](congestion.md): Timers that do not take slowness for failure.
+- [contact-retries](contact-retries.md): Retries of further contacts must not fill the link.
+- [sole-contacts](sole-contacts.md): Healing through the only pair of servers that connects.
+- [silent-sites](silent-sites.md): Noticing a cut on all connections to a site at once.
+- [fewer-timers](fewer-timers.md): Removing 24 of the 115 timers of connections and trees.
+- [relays](relays.md): Relays for servers behind NAT.
+- [blocked-pairs](blocked-pairs.md): Relays for servers that have addresses but cannot reach each other.
+- [link-scheduler](link-scheduler.md): Scheduling one link among the connections that share it.
+- [link-window](link-window.md): A camp's downlink beside its full uplink.
+- [slow-links](slow-links.md): Filling a slow link at once, and dense packs.
+- [text-model](text-model.md): A text model across the packs of a gap.
+- [control-bytes](control-bytes.md): Batches and short IDs for control messages.
+- [live-bytes](live-bytes.md): The bytes of a live event between sites.
+- [tls](tls.md): The JDK's TLS with ACCP and X25519.
+- [set-up-at-400-servers](set-up-at-400-servers.md): Starting and joining 400 servers over thin links.
+
+## CPU and memory
+
+- [cold-ingest](cold-ingest.md): Importing a gap in a cold JVM.
+- [parallel-import](parallel-import.md): Importing on several cores, and keeping other work out of a heal. **Partly superseded** by [import-redesign](import-redesign.md).
+- [import-redesign](import-redesign.md): Cutting the CPU time of a heal by a quarter.
+- [heal-cpu-by-cause](heal-cpu-by-cause.md): The CPU time of a crowded heal, by cause.
+- [batching](batching.md): Batching live traffic by a poll interval.
+- [live-cpu](live-cpu.md): The CPU time and latency of a live event.
+- [live-event-cost](live-event-cost.md): That cost again, and a heal on a saturated machine.
+- [idle-cpu](idle-cpu.md): Halving the CPU time of an idle server.
+- [capacity](capacity.md): The highest load of one server.
+- [jvm-options](jvm-options.md): JVM options for start time and resident memory.
+- [room-memory](room-memory.md): Common limits for what rooms keep in the heap.
+
+## Permissions and moderation
+
+- [signature-rule](signature-rule.md): One Ed25519 verification rule for all servers.
+- [state-resolution](state-resolution.md): Matrix's state resolution at the speed of a catch-up. **Superseded for new rooms** by [registers](registers.md).
+- [causal-resolution](causal-resolution.md): A resolution that undoes no uncontested change. **Superseded for new rooms** by [registers](registers.md).
+- [revocation-replay](revocation-replay.md): The ranked replay, in which a ban cancels its target's concurrent changes. **Superseded for new rooms** by [registers](registers.md).
+- [registers](registers.md): Each level, threshold and membership merges by itself.
+- [client-levels](client-levels.md): Serving and accepting whole power levels although events store deltas.
+- [released-resolvers](released-resolvers.md): Faster heals for rooms of the released versions, with unchanged results.
+- [room-upgrades](room-upgrades.md): Room upgrades that work in a split.
+- [view-rules](view-rules.md): Redactions, seals and labels are evaluated when reading.
+- [invites](invites.md): Declines that fetch nothing, and invites that follow the merged state.
+- [unprovable-removals](unprovable-removals.md): Leaving a room after a removal that nobody can prove.
+- [epochs](epochs.md): **Not adopted.** A separate graph for state, with messages in epochs.
+
+## Storage, erasure and recovery
+
+- [event-log](event-log.md): The event log, its indexes and the wire format.
+- [stored-packs](stored-packs.md): Storing packs, so that serving a gap is a copy.
+- [group-commit](group-commit.md): An overlay in the heap, and a second thread that commits.
+- [log-damage](log-damage.md): A marker that shows when confirmed writes are gone.
+- [disk-repair](disk-repair.md): A mirror and a rebuild from readable rows.
+- [withheld-rows](withheld-rows.md): Locking credentials that a destroyed write may have replaced.
+- [rooms-with-gaps](rooms-with-gaps.md): Serving a room whose events wait behind destroyed ones.
+- [room-recovery](room-recovery.md): Getting rooms back by a paged list, with proofs on request.
+- [server-log](server-log.md): Encrypted copies of accounts and single-server rooms on other servers.
+- [erasure](erasure.md): Destroying redacted content wherever it is stored. **Partly superseded** by [erasure-quarantine](erasure-quarantine.md).
+- [erasure-quarantine](erasure-quarantine.md): A quarantine before an erasure, in place of evidence rules.
+- [proof-pulls](proof-pulls.md): Servers without a member pull erasure proofs.
+- [room-deletion](room-deletion.md): Deleting a server's copy of a room.
+- [disk-space](disk-space.md): Purges in bounded space, and a forecast of the disk.
+- [eviction](eviction.md): Moving old history to an archive.
+- [retention](retention.md): Expiry by running time since arrival.
+
+## Accounts and clients
+
+- [deactivation](deactivation.md): A sweep writes a deactivated user's leaves; logins work on a full disk.
+- [permanent-user-ids](permanent-user-ids.md): A user ID never changes its holder.
+- [transaction-ids](transaction-ids.md): Transaction IDs on the send path.
+- [transactions-after-restore](transactions-after-restore.md): Tags on other servers recognize a retry after a restore.
+- [history-order](history-order.md): One order of history, indexed in blocks.
+- [sync](sync.md): Tokens, state and shared pages of `/sync`. **Partly superseded** by [sync-tokens](sync-tokens.md).
+- [sync-tokens](sync-tokens.md): Short tokens from numbered appends.
+- [sync-after-rollback](sync-after-rollback.md): One rule for `/sync` after a restore or a wipe.
+- [gap-delivery](gap-delivery.md): Delivering a gap to a client.
+- [first-sync-after-a-gap](first-sync-after-a-gap.md): The first `/sync` after millions of events.
+- [unread-counts-and-windows](unread-counts-and-windows.md): Exact unread counts from bitmaps.
+- [change-feed](change-feed.md): Listeners outside the write batch, with durable cursors.
+- [sliding-sync](sliding-sync.md): Sliding sync on the engine of `/sync`.
+- [late-arrivals](late-arrivals.md): Recording what arrived late.
+- [client-fairness](client-fairness.md): Fair shares of time and buffers for clients.
+- [relations](relations.md): Indexing threads, edits and reactions.
+- [search](search.md): A scan with Bloom filters in place of an index.
+- [media](media.md): Files stay on their uploader's server until somebody opens them.
+- [file-references](file-references.md): Which parts of an event cite a file.
+- [read-receipts](read-receipts.md): Read receipts that stay true across a heal.
+- [push](push.md): Push without work in the import.
+- [encryption-across-splits](encryption-across-splits.md): Replicated keys, so that encryption works in a split.
+- [keys-after-data-loss](keys-after-data-loss.md): Room keys and devices after a wipe or a rollback.
+- [reports](reports.md): Status reports and user lists from all servers.
+- [web-client](web-client.md): One store, and the server's order.
+- [web-client-conversations](web-client-conversations.md): Showing other clients' edits, replies and reactions truthfully.
+- [web-client-daily-work](web-client-daily-work.md): Reactions, alerts and badges.
+
+## The lab and the build
+
+- [lab-network](lab-network.md): Cutting and shaping the network without netem.
+- [scenario-runner](scenario-runner.md): Measuring a heal without distorting it.
+- [simulator](simulator.md): A deterministic simulator with a TCP model.
+- [generated-networks](generated-networks.md): Judging heals by a floor, on generated networks.
+- [hostile-servers](hostile-servers.md): Ten hostile behaviors that are strong enough to mean something.
+- [checker](checker.md): An independent checker, written from the documents.
+- [test-suite](test-suite.md): Running the tests on two cores.
+- [launcher-builds](launcher-builds.md): When and how `./weft` builds.
+- [reconcile-layers](reconcile-layers.md): Layers in place of a dependency cycle.
+
+## Reviews and measurements
+
+- [promise-audit](promise-audit.md): The audits of the promises under faults.
+- [specification-review](specification-review.md): The code against the Matrix specification and its libraries.
+- [structure-review](structure-review.md): Repeated logic, dead code and stale documents.
+- [operations](operations.md): systemd, ARM64, and following the manual as a newcomer.
+- [real-clients](real-clients.md): What other people's clients found.
+- [many-machines](many-machines.md): Release 0.4.0 on many machines.
+- [scale](scale.md): What broke with more servers and slower links.
+- [measurements](measurements.md): The figures up to release 0.1.0. **Superseded** by [performance](../docs/performance.md).
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes of 0.3.0 cost together.
+- [failed-seeds](failed-seeds.md): Simulator seeds that failed, and their causes.
+- [recorded-bugs](recorded-bugs.md): The bugs that remained after 0.2.0. **Superseded** by [known-issues](../docs/known-issues.md).
+- [open-faults-of-the-redesigns](open-faults-of-the-redesigns.md): Faults found in the disk repair, the server log and room upgrades.
+- [unavoidable-limits](unavoidable-limits.md): Why no fix can remove each of the limits.
