@@ -51,3 +51,11 @@ With one connection a send costs 450 to 510 µs of CPU and takes 0.6 ms, because
 
 The server later changed to the C1 compiler only. That removed the slow first run: 10,685, 11,506, 8,845; 9,823, 9,653, 9,372;
 8,661, 5,237, 5,224 sends a second. I did not find the cause of the last two; other work was running on the machine.
+
+Those nine runs took 10 s each on three fresh servers, pinned to one core and loaded from 64 connections, without peers or syncing clients, on a shared 32-core AMD EPYC virtual machine at a load average of 14 to 21.
+
+| | Median | Range |
+|---|---|---|
+| Confirmed sends a second | 9,372 | 5,224 to 11,506 |
+| CPU time a send | 102 µs | 84 to 167 |
+| Confirmation, p99 | 25 ms | 15 to 55; above 30 only in a server's first 10 s |
