@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Usage: test-java.sh [PART...]. Runs the Java linters and tests as concurrent builds, each in its own directory.
+# Usage: test-java.sh [--quick] [PART...]. Runs the Java linters and tests as concurrent builds, each in its own directory.
+# --quick omits the linters, the earlier room versions and the classes with the tag "slow".
 set -euo pipefail
 cd "$(dirname "$(readlink -f "$0")")/.."
 # shellcheck source=scripts/find-jdk.sh
 source scripts/find-jdk.sh
-export LOG_DIRECTORY=build/test/java
+export LOG_DIRECTORY=build/test/java EXCLUDED_TAGS=
 
 run_part() {
   local cores_per_fork=16 arguments lab_only=(-Dweft.skip.library.tests -Dweft.skip.server.tests test-compile)
@@ -19,13 +20,18 @@ run_part() {
   # Jazzer only replays its inputs here, so its instrumentation would slow the other tests for nothing.
   # The order starts the longest simulations early.
   mvn -B -Dstyle.color=never "-Dweft.output=target/$1" -Djazzer.hooks=false -Dmaven.test.redirectTestOutputToFile \
-    "-DforkCount=$(($(nproc) / cores_per_fork + 1))" -Dsurefire.runOrder=reversealphabetical clean "${arguments[@]}" \
-    >"$LOG_DIRECTORY/$1.log" 2>&1
+    "-DforkCount=$(($(nproc) / cores_per_fork + 1))" -Dsurefire.runOrder=reversealphabetical "-DexcludedGroups=$EXCLUDED_TAGS" \
+    clean "${arguments[@]}" >"$LOG_DIRECTORY/$1.log" 2>&1
   local status=$?
   grep -E '^\[ERROR\]|Tests run:.*Skipped: [0-9]+$|BUILD|Total time' "$LOG_DIRECTORY/$1.log" | sed "s/^\[/[$1:/"
   return $status
 }
 
+if [[ ${1-} == --quick ]]; then
+  EXCLUDED_TAGS=slow
+  shift
+  (($# > 0)) || set -- lab server libraries
+fi
 (($# > 0)) || set -- lab server lint room-version-12 room-version-weft-1 libraries
 mkdir -p $LOG_DIRECTORY
 export -f run_part

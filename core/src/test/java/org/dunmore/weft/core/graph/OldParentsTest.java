@@ -12,10 +12,12 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cost of events that cite random old events. Bytes read from the store stand for time. */
+@Tag("slow")
 class OldParentsTest {
     private static final int EVENT_COUNT = 100;
     private static final int PARENT_COUNT = 60;

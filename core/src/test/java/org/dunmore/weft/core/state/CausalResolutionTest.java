@@ -15,6 +15,7 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @EnumSource(
         value = RoomVersion.class,
         names = {"MATRIX_12", "WEFT_1"})
+@Tag("slow")
 class CausalResolutionTest {
     private static final String ADMIN = "@admin:north";
     private static final String MODERATOR = "@mod:west";

@@ -9,11 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compares the resolutions with the checker's, which were written from docs/spec/resolution.md and docs/spec/registers.md alone. */
+@Tag("slow")
 class CheckerAgreementTest {
     private static final int GRAPH_COUNT = 200;
 

@@ -10,10 +10,12 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.state.ModerationHistory.Node;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Properties of the ranked replay on random splits, and on forks after a witness of the healed levels. */
+@Tag("slow")
 class ForkPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.revocation.seeds", 2000);
 

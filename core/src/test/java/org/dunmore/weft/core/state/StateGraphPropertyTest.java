@@ -18,10 +18,12 @@ import org.dunmore.weft.core.collection.PageCache;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares {@link StateGraph} with the reference on random histories, arrival orders, rollbacks and reloads. */
+@Tag("slow")
 class StateGraphPropertyTest {
     private final Map<ReferenceEvent, Integer> frontiersAfter = new HashMap<>();
     private final Map<Frontier, Integer> frontierIds = new HashMap<>();

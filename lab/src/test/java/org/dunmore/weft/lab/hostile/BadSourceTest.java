@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Each of six servers takes its turn as the attacker. So it is the root, a leaf, and the top of the other site, which is
  * both an interior relay and the second end of the one link across the heal.
  */
+@Tag("slow")
 class BadSourceTest {
     private static final int SERVER_COUNT = 6;
 

@@ -19,12 +19,14 @@ import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.lab.simulator.SimulatedUser;
 import org.dunmore.weft.lab.simulator.Simulation;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Server 1 sends one valid pack in which each event of a third branch needs a new state resolution. */
+@Tag("slow")
 class CostlyPackTest {
     private static final int BRANCH_LENGTH = 2700;
 

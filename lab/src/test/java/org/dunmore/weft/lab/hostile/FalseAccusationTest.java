@@ -6,9 +6,11 @@ import java.util.List;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** P4 and P7: an honest server is neither refused nor put on probation for what other servers write. */
+@Tag("slow")
 class FalseAccusationTest {
     @Test
     void forksSignedWithAReplacedKeyDoNotDelayItsServer() {

@@ -10,6 +10,7 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.PackCodec;
 import org.dunmore.weft.lab.hostile.AttackFixture.Attacker;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
 @EnumSource(RoomVersion.class)
+@Tag("slow")
 class ForkFloodTest {
     private static final int SERVER_COUNT = 6;
     private static final long ATTACK_MILLIS = 60_000;

@@ -9,11 +9,13 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.lab.simulator.ParallelSeeds;
 import org.dunmore.weft.lab.simulator.SimulatedServer;
 import org.dunmore.weft.lab.simulator.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Networks and timings with which random runs once missed P4's bound. */
+@Tag("slow")
 class ForksOverSlowLinkTest {
     private final Map<Integer, RoomId> attackedRoomIds = new HashMap<>();
 

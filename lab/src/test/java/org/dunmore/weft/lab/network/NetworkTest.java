@@ -15,9 +15,11 @@ import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks each kind of network with real sockets in real processes. */
+@Tag("slow")
 class NetworkTest {
     private static final int PASS_TIMEOUT_MILLIS = 30_000;
     private static final int DROP_TIMEOUT_MILLIS = 300;

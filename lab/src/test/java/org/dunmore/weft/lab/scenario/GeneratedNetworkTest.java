@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.dunmore.weft.lab.scenario.GeneratedScenario.Feature;
 import org.dunmore.weft.lab.simulator.ParallelSeeds;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -14,6 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Generated networks that miss a promise or a guard. {@code ./weft scenario sweep} runs any number of all sizes. */
+@Tag("slow")
 class GeneratedNetworkTest {
     private static final int MAX_SERVER_COUNT = 24;
 

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.peer.PeerStatus;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The speed that P3 promises, and P4's bounds where contact is partial or slow. Times are simulated. */
+@Tag("slow")
 class ContactTest {
     /** Alternate servers are on one side, so the cut removes many tree edges. */
     @Test

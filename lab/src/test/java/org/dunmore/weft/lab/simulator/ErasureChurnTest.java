@@ -15,10 +15,12 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random joins, leaves, declines, removals, splits, restarts and redactions, after which no server holds an erased text. */
+@Tag("slow")
 class ErasureChurnTest {
     private static final int SEED_COUNT = 40;
     private static final int STEP_COUNT = 60;

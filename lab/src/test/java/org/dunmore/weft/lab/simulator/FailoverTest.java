@@ -10,11 +10,13 @@ import java.util.function.Consumer;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** How soon a tree replaces a neighbor that has stopped responding. Times are simulated. */
+@Tag("slow")
 class FailoverTest {
     private static final int SIDE_SIZE = 8;
     private static final long INTERRUPT_BYTES = 1_000_000;

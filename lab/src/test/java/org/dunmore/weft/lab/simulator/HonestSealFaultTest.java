@@ -11,6 +11,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Server 0 removes or mutes the user of the honest server 1 across a split, and faults delay the heal for minutes or hours.
  * The {@link PromiseChecker} fails a test at any automatic seal.
  */
+@Tag("slow")
 class HonestSealFaultTest {
     private static final long MAX_HEAL_MILLIS = 4 * 3_600_000;
 

@@ -14,11 +14,13 @@ import org.dunmore.weft.core.crypto.Revocation;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.federation.wire.Descriptor;
 import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Directory records reach every server after the connections that no room uses have closed. */
+@Tag("slow")
 class IdleDirectoryTest {
     private static final long IDLE_MILLIS = 400_000;
     private static final int CAMP_SIZE = 3;

@@ -13,6 +13,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @EnumSource(
         value = RoomVersion.class,
         names = {"WEFT_1", "WEFT_2"})
+@Tag("slow")
 class IncompleteRoomErasureTest {
     private static final int CREATOR = 0;
     private static final int MODERATOR = 1;

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.bundle.BundleImport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A redaction reaches its target's origin in random partial transfers. Every other server holds the demotion before the
  * first of them, so the origin must never erase. Without a demotion it must erase after the heal.
  */
+@Tag("slow")
 class InterruptedErasureTest {
     private static final int CREATOR = 0;
     private static final int MODERATOR = 1;

@@ -10,12 +10,14 @@ import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Networks in which deliveries, joins or heals are late without an attacker. */
+@Tag("slow")
 class LateDeliveryTest {
     /** The cut divides both sites. The limit is 2 s plus the side's longest round trip. Connections are 30 or 150 s old. */
     @ParameterizedTest

@@ -25,6 +25,7 @@ import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.MediaMessage.Status;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** A file arrives whenever the messages of its room do. Times are simulated. */
+@Tag("slow")
 class MediaPathTest {
     private static final int FILE_BYTES = 300_000;
     private static final long DOWNLOAD_TIMEOUT_MILLIS = 120_000;

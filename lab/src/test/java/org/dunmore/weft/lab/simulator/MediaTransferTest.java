@@ -19,6 +19,7 @@ import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.MediaMessage.Reply;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,7 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Files between two unlabeled sites with a satellite link. Server 0, in the west, uploads. Times are simulated. */
+@Tag("slow")
 class MediaTransferTest {
     private static final int FILE_BYTES = 3_000_000;
 

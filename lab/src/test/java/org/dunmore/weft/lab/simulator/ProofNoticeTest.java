@@ -14,9 +14,11 @@ import org.dunmore.weft.core.event.ErasureProof;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A server that has left a room erases the texts that it holds, and learns of no others. */
+@Tag("slow")
 class ProofNoticeTest {
     private static final int CREATOR = 0;
     private static final int AUTHOR = 1;

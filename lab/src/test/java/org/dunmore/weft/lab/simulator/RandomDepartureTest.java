@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A room with few members at a time, which is often empty. {@link ConvergenceRule} compares a server only with those that
  * it takes for members, so it accepts histories that never meet.
  */
+@Tag("slow")
 class RandomDepartureTest {
     private static final int SEED_COUNT = 80;
     private static final int STEP_COUNT = 30;

@@ -14,10 +14,12 @@ import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.ReadReceipt;
 import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.dunmore.weft.federation.wire.ReceiptMessage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class ReadReceiptTest {
     private final Simulation simulation = new Simulation(1, 4);
     private long receiptByteCount;

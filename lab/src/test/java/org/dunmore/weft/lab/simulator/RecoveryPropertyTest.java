@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * For any backup point, cut and order of answers, a restored or wiped server ends with all that it held and a peer holds.
  * Until then it never claims to be complete, so that the client API gives no 403 or 404.
  */
+@Tag("slow")
 class RecoveryPropertyTest {
     private static final int SERVER_COUNT = 5;
     private static final int ROOM_COUNT = 5;

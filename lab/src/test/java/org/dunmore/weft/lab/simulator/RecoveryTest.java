@@ -11,11 +11,13 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.recovery.RecoveryStatus;
 import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a server that starts from an old or empty disk answers its clients. */
+@Tag("slow")
 class RecoveryTest {
     @Test
     void threeThousandRoomsReturnBeforeTheServerAnswers() {

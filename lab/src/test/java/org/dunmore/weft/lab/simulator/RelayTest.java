@@ -17,12 +17,14 @@ import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.RelayMessage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers 0 and 1 have no address, and no other server is in their room. */
+@Tag("slow")
 class RelayTest {
     @Test
     void serversWithDifferentSeedsExchangeInvitesQueriesAndMessages() {

@@ -20,11 +20,13 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Status reports and user lists among servers that share no room. */
+@Tag("slow")
 class ReportTest {
     private static final long TIMEOUT_MILLIS = 120_000;
     private static final long IDLE_MILLIS = 600_000;

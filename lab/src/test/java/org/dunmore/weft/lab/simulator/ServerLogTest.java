@@ -19,12 +19,14 @@ import org.dunmore.weft.federation.serverlog.UploadBudget;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
+@Tag("slow")
 class ServerLogTest {
     private final Simulation simulation = new Simulation(1, 7);
     private final SimulatedServer server = simulation.getServer(6);

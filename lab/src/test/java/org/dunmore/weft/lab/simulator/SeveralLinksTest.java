@@ -6,11 +6,13 @@ import java.util.List;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site d returns over three links of 1 Mbit/s, of which one alone needs 47 s for the gap. Times are simulated. */
+@Tag("slow")
 class SeveralLinksTest {
     private static final int BATCH_COUNT = 200;
     private static final int BATCH_SIZE = 50;

@@ -7,12 +7,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Server 2 joins over a slow link through server 1, which cannot divide the packs of the stopped server 0. */
+@Tag("slow")
 class SlowJoinTest {
     @ParameterizedTest
     @CsvSource({"64000, 2300", "32000, 2000", "32000, 6000", "16000, 1200", "12000, 900"})

@@ -15,12 +15,14 @@ import org.dunmore.weft.federation.admission.RoomBudget;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P4 and P7: throttles, cuts, slow links and restores do not make an honest peer count as hostile. Times are simulated. */
+@Tag("slow")
 class SlowPeerTest {
     private static final int ROOM_COUNT = 3000;
 

@@ -17,12 +17,14 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.view.MembershipIndex;
 import org.dunmore.weft.core.view.RepairPolicy;
 import org.dunmore.weft.core.view.ViewRegistry;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member's valid state events must not fill the heap of the servers that store them. */
+@Tag("slow")
 class StateMemoryTest {
     private static final int NAME_COUNT = 3000;
     private static final int LEVELS_EVENT_COUNT = 150;

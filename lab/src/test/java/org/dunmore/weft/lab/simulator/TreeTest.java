@@ -13,11 +13,13 @@ import java.util.stream.IntStream;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One test for each rule of a room's tree. Times are simulated. */
+@Tag("slow")
 class TreeTest {
     private static final long FAST_BITS_PER_SECOND = 10_000_000;
 

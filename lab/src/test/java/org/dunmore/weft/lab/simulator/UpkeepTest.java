@@ -8,11 +8,13 @@ import java.util.Set;
 import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The connections and traffic that servers keep up without events. */
+@Tag("slow")
 class UpkeepTest {
     /** Every server has connected to server 0, which is its seed and the source of its join. */
     @Test

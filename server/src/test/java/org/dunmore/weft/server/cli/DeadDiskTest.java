@@ -20,12 +20,14 @@ import org.dunmore.weft.core.serverlog.RecoveryKey;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** North loses its disk. South shares no room with it, and stores its server log. */
+@Tag("slow")
 class DeadDiskTest extends FederationFixture {
     private static final String ACCOUNT_DATA_PATH = "/user/@alice:north/account_data/m.direct";
     private static final String ALIAS_PATH = "/directory/room/%23ward:north";

@@ -19,10 +19,12 @@ import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** North is always over its budget. South is a member of the room, and the archive hq is not. */
+@Tag("slow")
 class DiskBudgetTest extends FederationFixture {
     private static final int MESSAGE_COUNT = 1700;
     private static final String NORTH_SETTINGS = "budget_mib = 1\narchives = [\"hq\"]";

@@ -29,12 +29,14 @@ import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.FileFault;
 import org.dunmore.weft.server.storage.StoredRows;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The disk of north is damaged in a split, while it holds the only copy of its newest messages. */
+@Tag("slow")
 class DiskDamageTest extends FederationFixture {
     private static final int SEGMENT_ROW_COUNT = 256;
     private static final int UNSHARED_COUNT = 30;

@@ -28,9 +28,11 @@ import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.FileSearch;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.RocksDBException;
 
+@Tag("slow")
 class EraseCommandTest extends FederationFixture {
     private static final Pattern SECRET = Pattern.compile("patient-[a-z]+!");
 

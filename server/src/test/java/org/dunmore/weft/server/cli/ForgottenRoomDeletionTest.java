@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.dunmore.weft.server.storage.FileSearch;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** South has no quarantine, and its user bob leaves rooms of north. */
+@Tag("slow")
 class ForgottenRoomDeletionTest extends FederationFixture {
     private JsonClient bob;
 

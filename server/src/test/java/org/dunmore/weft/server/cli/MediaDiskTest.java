@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.FileFault;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The media directory on a second file system, with other programs' files, and in a restore. */
+@Tag("slow")
 class MediaDiskTest extends FederationFixture {
     private static final byte[] CONTENT = MediaTest.createContent(1000);
 

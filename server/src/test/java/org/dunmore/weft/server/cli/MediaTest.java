@@ -27,10 +27,12 @@ import javax.imageio.ImageIO;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class MediaTest extends FederationFixture {
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.federation.wire.Release;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
 
 /** What north's operator and users learn of south, with which north shares no room. */
+@Tag("slow")
 class OverviewTest extends FederationFixture {
     private JsonClient bob;
 

@@ -11,10 +11,12 @@ import java.util.stream.Stream;
 import org.dunmore.weft.federation.receipt.ReceiptGate;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** What carol of north sees of the receipts of south's users. */
+@Tag("slow")
 class RemoteReceiptTest extends FederationFixture {
     private JsonClient carol;
     private JsonClient carolStatus;

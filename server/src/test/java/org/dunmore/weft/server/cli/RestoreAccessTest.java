@@ -17,12 +17,14 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.dunmore.weft.server.storage.Database;
 import org.dunmore.weft.server.storage.OverlayStore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A restore keeps the changes of access that followed its backup, or warns. */
+@Tag("slow")
 class RestoreAccessTest extends FederationFixture {
     private static final String WARNING = "Repeat each \"weft user deactivate\"";
 

@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.server.storage.DataDirectories;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
 /** What the clients of the server south see from the moment it starts on a restored disk. */
+@Tag("slow")
 class RestoredClientTest extends FederationFixture {
     private JsonClient bob;
     private String laterRoomId;

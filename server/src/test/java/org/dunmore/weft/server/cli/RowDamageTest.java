@@ -15,12 +15,14 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.storage.FileFault;
 import org.dunmore.weft.server.storage.StoredRows;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The results of disk damage for credentials, receipts and backups. */
+@Tag("slow")
 class RowDamageTest extends FederationFixture {
     private static final String OLD_PASSWORD = "the old password";
     private static final String NEW_PASSWORD = "the new password";

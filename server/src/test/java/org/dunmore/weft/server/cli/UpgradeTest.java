@@ -14,12 +14,14 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.server.storage.DataDirectories;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Opens what the releases with data formats 3, 5 and 6 wrote. scripts/create-upgrade-fixture.py made the archives. */
+@Tag("slow")
 class UpgradeTest {
     @TempDir
     Path directory;

@@ -9,9 +9,11 @@ import java.util.stream.Stream;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Concurrent password checks. */
+@Tag("slow")
 class LoginQueueTest {
     private static final String PASSWORD = "correct horse";
 

@@ -9,8 +9,10 @@ import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class LoginTest {
     private static final String PASSWORD = "correct horse";
     private static final String AUTH = "'auth':{'type':'m.login.password','password':'" + PASSWORD + "'}";

@@ -20,6 +20,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A replacement follows the resolved state of the old room. The creator, a moderator and an administrator have a server each. */
+@Tag("slow")
 class UpgradeReconciliationTest {
     private static final String TOPIC = "m.room.topic";
 

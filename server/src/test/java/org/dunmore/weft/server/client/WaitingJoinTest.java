@@ -12,11 +12,13 @@ import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins that wait for a room's history, and whose clients may have given up. */
+@Tag("slow")
 class WaitingJoinTest {
     private final ApiFixture server = new ApiFixture("a.test");
     private final User amal = server.registerUser("amal");

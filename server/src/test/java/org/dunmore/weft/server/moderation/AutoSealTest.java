@@ -16,6 +16,7 @@ import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 @EnumSource(
         value = RoomVersion.class,
         names = {"WEFT_1", "WEFT_2"})
+@Tag("slow")
 class AutoSealTest extends TwoServerRoom {
     private static final int CONTRADICTION_COUNT = 4;
     private static final int UNEXPLAINED_ARRIVAL_COUNT = 60;

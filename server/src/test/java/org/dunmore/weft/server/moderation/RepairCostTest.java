@@ -10,11 +10,13 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.ThreeServerRoom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The search for repairs is near-linear and sliced. Allocated bytes measure its work, whatever the machine's load is. */
+@Tag("slow")
 class RepairCostTest extends ThreeServerRoom {
     private static final int CHANGE_COUNT = 2000;
     private static final int EDITOR_COUNT = 500;

@@ -24,6 +24,7 @@ import org.dunmore.weft.core.view.RepairPolicy;
 import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.ThreeServerRoom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @EnumSource(
         value = RoomVersion.class,
         names = {"MATRIX_12", "WEFT_1"})
+@Tag("slow")
 class RevocationRepairPropertyTest extends ThreeServerRoom {
     private static final int STEP_COUNT = 80;
     private static final long[] LEVELS = {0, 10, 50, 50, 75, 100};

@@ -10,12 +10,14 @@ import java.util.Random;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Damage to one copy of any page loses nothing, and returns no overwritten or deleted row. */
+@Tag("slow")
 class MirrorTest {
     @TempDir
     Path root;

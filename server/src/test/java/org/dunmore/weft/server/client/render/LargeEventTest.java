@@ -16,12 +16,14 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 /** Large events must not make one task of the event loop, or one response, grow with their number. */
 @Timeout(120)
+@Tag("slow")
 class LargeEventTest {
     private static final int EVENT_COUNT = 300;
     private static final int MAX_READS_PER_TASK = 100;

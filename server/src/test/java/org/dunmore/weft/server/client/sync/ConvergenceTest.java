@@ -25,6 +25,7 @@ import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.history.HistoryOrderTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,6 +37,7 @@ import tools.jackson.databind.JsonNode;
 @EnumSource(
         value = RoomVersion.class,
         names = {"WEFT_1", "WEFT_2"})
+@Tag("slow")
 class ConvergenceTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.view.seeds", 40);
 

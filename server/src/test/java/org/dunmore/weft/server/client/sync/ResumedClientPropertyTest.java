@@ -16,11 +16,13 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 
 /** A client that merges its responses equals a fresh one, after any splits, restores, wipes, leaves and rejoins. */
+@Tag("slow")
 class ResumedClientPropertyTest extends TwoServerRoom {
     private static final int SEED_COUNT = Integer.getInteger("weft.view.seeds", 60);
     private static final String LAZY_FILTER = TestUser.encodeFilter("{'room':{'state':{'lazy_load_members':true}}}");

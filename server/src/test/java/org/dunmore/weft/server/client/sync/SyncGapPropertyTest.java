@@ -13,10 +13,12 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What a client that syncs at random times learns of gaps and of lost joins, while its user leaves, is kicked and rejoins. */
+@Tag("slow")
 class SyncGapPropertyTest extends TwoServerRoom {
     private static final int SEED_COUNT = Integer.getInteger("weft.gap.seeds", 60);
     private static final int STEP_COUNT = 60;

@@ -17,6 +17,7 @@ import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
@@ -25,6 +26,7 @@ import tools.jackson.databind.JsonNode;
  * In random splits of three servers, /sync gives a lagging client no event that /event, /state and a client without lag all
  * lack. That client syncs after each event that its server stores.
  */
+@Tag("slow")
 class SyncLagPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("weft.lag.seeds", 150);
     private static final int STEP_COUNT = 80;
