@@ -1,33 +1,25 @@
 package org.dunmore.weft.federation.archive;
 
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.HistoryChunk;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
-import org.dunmore.weft.core.store.KeyValueStore;
-import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Outcome;
 import org.dunmore.weft.federation.wire.ArchiveMessage.Result;
 import org.dunmore.weft.federation.wire.Message;
-import org.jspecify.annotations.Nullable;
 
 /** Stores the chunks of the servers that the operator has named, and serves contents to a room's members. */
 final class ArchiveHost {
     private static final int LOOKUP_COST = 100;
     private static final int BYTES_PER_COST = 256;
 
-    /** The store's bytes for a chunk beyond its ciphertext. */
-    private static final int ROW_OVERHEAD_BYTES = 128;
-
+    private final HostedChunks chunks;
     private final NodeContext context;
     private final ArchiveSettings settings;
     private final BooleanSupplier storageAvailable;
@@ -42,6 +34,7 @@ final class ArchiveHost {
             BiPredicate<Room, Integer> isEvicting) {
         this.isEvicting = isEvicting;
         this.context = context;
+        chunks = new HostedChunks(context.store());
         this.settings = settings;
         this.storageAvailable = storageAvailable;
     }
@@ -73,28 +66,17 @@ final class ArchiveHost {
         return cost;
     }
 
-    Map<String, Long> getBytesByOwner() {
-        Map<String, Long> bytesByOwner = new TreeMap<>();
-        context.store().scanPrefix(Table.HOSTED_CHUNK_TOTALS.createKey(), (key, value) -> {
-            bytesByOwner.put(new ByteReader(key, 1, key.length).readTrustedString(), ByteReader.getLong(value, 0));
-            return true;
-        });
-        return bytesByOwner;
-    }
-
     /** A former client may still read its chunks. */
     private Result computeResult(String ownerName, ArchiveMessage request) {
         return switch (request) {
             case ArchiveMessage.StoreChunk chunk -> new Result(storeChunk(ownerName, chunk));
             case ArchiveMessage.FetchChunk fetch -> {
-                byte[] ciphertext = context.store().get(createChunkKey(ownerName, fetch.name()));
+                byte[] ciphertext = chunks.findChunk(ownerName, fetch.name());
                 yield ciphertext == null ? new Result(Outcome.MISSING) : new Result(Outcome.OK, ciphertext);
             }
             case ArchiveMessage.CheckChunks check -> {
                 ByteWriter flags = new ByteWriter();
-                check.names()
-                        .forEach(name ->
-                                flags.writeBoolean(context.store().get(createChunkKey(ownerName, name)) != null));
+                check.names().forEach(name -> flags.writeBoolean(chunks.findChunk(ownerName, name) != null));
                 yield new Result(Outcome.OK, flags.toByteArray());
             }
             case ArchiveMessage.FetchContents fetch -> readContents(ownerName, fetch);
@@ -102,34 +84,14 @@ final class ArchiveHost {
         };
     }
 
-    /** An empty ciphertext deletes the chunk. */
     private Outcome storeChunk(String ownerName, ArchiveMessage.StoreChunk chunk) {
         if (!settings.clientNames().contains(ownerName)) {
             return Outcome.FORBIDDEN;
         }
-        KeyValueStore store = context.store();
-        byte[] chunkKey = createChunkKey(ownerName, chunk.name());
-        byte[] totalKey =
-                Table.HOSTED_CHUNK_TOTALS.startKey().writeString(ownerName).toByteArray();
-        byte[] replaced = store.get(chunkKey);
-        byte[] storedTotal = store.get(totalKey);
-        byte[] ciphertext = chunk.ciphertext().length == 0 ? null : chunk.ciphertext();
-        long totalBytes = (storedTotal == null ? 0 : ByteReader.getLong(storedTotal, 0))
-                + countRowBytes(ciphertext)
-                - countRowBytes(replaced);
-        if (ciphertext == null) {
-            store.delete(chunkKey);
-        } else if (totalBytes > settings.quotaBytes() || !storageAvailable.getAsBoolean()) {
-            return Outcome.FULL;
-        } else {
-            store.put(chunkKey, ciphertext);
-        }
-        store.put(totalKey, new ByteWriter().writeLong(totalBytes).toByteArray());
-        return Outcome.OK;
-    }
-
-    private static long countRowBytes(byte @Nullable [] ciphertext) {
-        return ciphertext == null ? 0 : ROW_OVERHEAD_BYTES + ciphertext.length;
+        long quotaBytes = storageAvailable.getAsBoolean() ? settings.quotaBytes() : 0;
+        return chunks.tryStoreChunk(ownerName, chunk.name(), chunk.ciphertext(), quotaBytes)
+                ? Outcome.OK
+                : Outcome.FULL;
     }
 
     private Result readContents(String serverName, ArchiveMessage.FetchContents fetch) {
@@ -158,13 +120,5 @@ final class ArchiveHost {
             contents.writeSizedBytes(content);
         }
         return new Result(Outcome.OK, contents.toByteArray());
-    }
-
-    private static byte[] createChunkKey(String ownerName, byte[] chunkName) {
-        return Table.HOSTED_CHUNKS
-                .startKey()
-                .writeString(ownerName)
-                .writeBytes(chunkName)
-                .toByteArray();
     }
 }

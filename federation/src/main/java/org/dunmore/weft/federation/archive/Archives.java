@@ -147,7 +147,7 @@ public final class Archives {
     }
 
     public Map<String, Long> getHostedBytesByOwner() {
-        return host.getBytesByOwner();
+        return new HostedChunks(context.store()).getBytesByOwner();
     }
 
     /** Returns the cost. */

@@ -12,6 +12,7 @@ import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.archive.HostedChunks;
 import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.UnverifiedAccounts;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
 record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, ServerIdentity identity) {
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedData.class);
 
-    /** Copies the changes of access and the entries of uploads. Returns a line for the operator. */
+    /** Copies the changes of access, the entries of uploads and an archive's chunks. Returns a line for the operator. */
     String copyLaterChanges(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
         restored.applyWrites(LogIndex::clearAuthorship);
@@ -70,6 +71,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         restored.applyWrites(target -> source.copyPrefix(Table.MEDIA_DELETIONS.createKey(), target));
         addUnlistedUploads();
         removeErasedUploads(source, backupUploadIds);
+        new HostedChunks(source).copyMissingChunks(restored::applyWrites);
         if (!continues || replaced.mayLackWrites()) {
             return formatWarning(
                     "accounts, logins, tokens, revocations and uploads are kept from the previous data, but that may lack changes, because it is damaged,"

@@ -45,6 +45,7 @@ class DiskBudgetTest extends FederationFixture {
         dave = federation.registerUser("north", "dave");
         TrainingRun.joinRoom(dave, roomId, "north");
         daveToken = dave.get("/sync").path("next_batch").asString();
+        runOn("hq", "backup", directory.resolve("empty-archive"));
         runOn("north", "backup", directory.resolve("early-backup"));
         earlyToken = alice.get("/sync").path("next_batch").asString();
         firstId = sendText("first-secret-text");
@@ -121,6 +122,27 @@ class DiskBudgetTest extends FederationFixture {
         federation.startServer("hq");
         restartNorth();
         assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
+    }
+
+    @Test
+    void archiveKeepsItsChunksInABackupAndInARestoreOfAnEarlierOne() throws Exception {
+        federation.stopServer("south");
+        JsonNode hostedBytes = federation.createAdminClient("hq").get("/status").at("/storage/hosted_bytes");
+        federation.stopServer("hq");
+        runOn("hq", "restore", directory.resolve("empty-archive"));
+        federation.startServer("hq");
+        runOn("hq", "backup", directory.resolve("full-archive"));
+        federation.stopServer("hq");
+        DataDirectories.deleteDirectory(
+                ServerConfig.load(federation.getConfigFile("hq")).dataDirectory());
+
+        runOn("hq", "restore", directory.resolve("full-archive"));
+        federation.startServer("hq");
+        restartNorth();
+
+        assertThat(readAllTexts(alice)).endsWith(texts.toArray(String[]::new));
+        assertThat(federation.createAdminClient("hq").get("/status").at("/storage/hosted_bytes"))
+                .isEqualTo(hostedBytes);
     }
 
     @Test
