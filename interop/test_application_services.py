@@ -28,10 +28,11 @@ class BridgeTestCase(ClusterTestCase):
             print('client.application_service_files = ["sms.yaml"]', *settings, sep="\n", file=config)
         self.restart_servers("0")
 
-    def start_process(self, *command):
+    def start_process(self, *command, stdout=None):
         """Runs `command` in the cluster's network namespace, so that the servers reach it on their loopback."""
         process_id = json.loads((self.directory / "cluster.json").read_text())["servers"][0]["pid"]
-        process = self.enterContext(subprocess.Popen(["nsenter", "--target", str(process_id), "--net", *command]))
+        command = ("nsenter", "--target", str(process_id), "--net", *command)
+        process = self.enterContext(subprocess.Popen(command, stdout=stdout))
         self.addCleanup(process.kill)
         return process
 

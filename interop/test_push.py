@@ -25,6 +25,12 @@ def is_listening(port):
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
+def set_pusher(user, url):
+    names = dict.fromkeys(("app_id", "app_display_name", "device_display_name", "lang"), "test")
+    pusher = {"kind": "http", "pushkey": f"{url}/topic?up=1", "data": {"url": f"{url}/_matrix/push/v1/notify"}}
+    user.send_request("POST", "/pushers/set", names | pusher)
+
+
 def send_mention(sender, room_id, target):
     content = {"msgtype": "m.text", "body": "urgent", "m.mentions": {"user_ids": [target.user_id]}}
     return sender.send_request("PUT", f"/rooms/{room_id}/send/m.room.message/{uuid.uuid4()}", content)["event_id"]
@@ -66,9 +72,7 @@ class PushTest(ClusterTestCase):
         sender, target = (User(f"http://127.0.0.1:{client_port}", name) for name in ("sender", "target"))
         room_id = sender.send_request("POST", "/createRoom", {"preset": "public_chat"})["room_id"]
         target.join_room(room_id, sender)
-        names = dict.fromkeys(("app_id", "app_display_name", "device_display_name", "lang"), "test")
-        pusher = {"kind": "http", "pushkey": f"{url}/topic?up=1", "data": {"url": f"{url}/_matrix/push/v1/notify"}}
-        target.send_request("POST", "/pushers/set", names | pusher)
+        set_pusher(target, url)
 
         event_id = send_mention(sender, room_id, target)
         server.kill()

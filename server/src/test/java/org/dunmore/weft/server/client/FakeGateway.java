@@ -57,6 +57,7 @@ final class FakeGateway implements RoomGateway {
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
+    CatchUpState catchUpState = CatchUpState.NONE;
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
@@ -243,7 +244,7 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public CatchUpState getCatchUpState() {
-        return CatchUpState.NONE;
+        return catchUpState;
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.junit.jupiter.api.AfterEach;
@@ -217,6 +218,30 @@ class PushTest {
         }
         ApiFixture.runOnLoop(() -> server.nowMillis += 3000);
         assertThat(takeAcceptedId()).isEqualTo(lastId);
+        String nextId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(nextId);
+    }
+
+    @Test
+    void liveMentionOvertakesTheScanOfAGapAndIsSentOnce() throws InterruptedException {
+        User cy = remoteServer.registerUser("cy");
+        remoteServer.pullFrom(server, roomId);
+        cy.joinRoom(roomId).assertOk();
+        for (int index = 0; index < 3000; index++) {
+            cy.sendText(roomId, "text").assertOk();
+        }
+        String gapMentionId = sendMention(cy);
+        for (int index = 0; index < 1000; index++) {
+            cy.sendText(roomId, "text").assertOk();
+        }
+        // The clock stands still, so a catch-up admits only the first slice of the gap.
+        ApiFixture.runOnLoop(() -> server.gateway.catchUpState = RoomGateway.CatchUpState.RECEIVING);
+        server.pullFrom(remoteServer, roomId);
+
+        String liveMentionId = sendMention(amal);
+        assertThat(takeAcceptedId()).isEqualTo(liveMentionId);
+        ApiFixture.runOnLoop(() -> server.gateway.catchUpState = RoomGateway.CatchUpState.NONE);
+        assertThat(takeAcceptedId()).isEqualTo(gapMentionId);
         String nextId = sendMention(amal);
         assertThat(takeAcceptedId()).isEqualTo(nextId);
     }

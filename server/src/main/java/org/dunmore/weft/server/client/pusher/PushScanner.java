@@ -17,6 +17,7 @@ import org.dunmore.weft.server.feed.FeedConsumer;
 /** Finds, for each user with a pusher, the highlights and the last other notifying event among a room's new events. */
 final class PushScanner implements FeedConsumer {
     private static final int MAX_EVENTS_PER_SLICE = 2048;
+    private static final int MAX_LIVE_EVENTS_PER_SLICE = 256;
     private static final int MAX_CACHED_ROOMS = 4096;
 
     private final TimelineServices timeline;
@@ -24,6 +25,7 @@ final class PushScanner implements FeedConsumer {
     private final PushSender sender;
     private final InviteScanner invites;
     private final RoomGaps gaps;
+    private final LiveEvents liveEvents;
     private final Map<RoomId, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /** The joined or invited users who have a pusher. */
@@ -35,6 +37,7 @@ final class PushScanner implements FeedConsumer {
         this.sender = sender;
         this.invites = invites;
         this.gaps = gaps;
+        liveEvents = new LiveEvents(timeline.rooms());
         pushers.addChangeListener(_ -> membersByRoom.clear());
         timeline.rooms().addDeletionListener(room -> membersByRoom.remove(room.getId()));
     }
@@ -43,16 +46,18 @@ final class PushScanner implements FeedConsumer {
     public int consumeEvents(Room room, int startPosition, int endPosition) {
         List<String> userIds = listMembers(room);
         if (userIds.isEmpty()) {
+            liveEvents.advanceCursor(room, endPosition);
             return endPosition;
+        }
+        liveEvents.advanceCursor(room, startPosition);
+        if (gaps.isScanSlow(endPosition - startPosition)) {
+            scanLiveEvents(room, userIds);
         }
         if (!gaps.admitScan(room, endPosition - startPosition)) {
             return startPosition;
         }
         RoomView view = timeline.views().getView(room);
-        List<Recipient> recipients = userIds.stream()
-                .map(userId -> new Recipient(
-                        userId, view, timeline.userData().getPushRules(userId).selectForRoom(room.getId())))
-                .toList();
+        List<Recipient> recipients = createRecipients(view, userIds);
         List<Recipient> customRecipients =
                 recipients.stream().filter(Recipient::hasCustomRules).toList();
         int position = Math.clamp(
@@ -75,9 +80,39 @@ final class PushScanner implements FeedConsumer {
         }
         for (Recipient recipient : recipients) {
             recipient.offerLastText(textPositions);
+            recipient.dropHighlights(liveEvents.getNotifiedPositions(room));
             recipient.queueNotifications(sender, invites);
         }
         return position;
+    }
+
+    /** Queues the highlights among the live events behind a gap. */
+    private void scanLiveEvents(Room room, List<String> userIds) {
+        IntList positions = liveEvents.takePositions(room, MAX_LIVE_EVENTS_PER_SLICE);
+        if (positions.isEmpty()) {
+            return;
+        }
+        RoomView view = timeline.views().getView(room);
+        List<Recipient> recipients = createRecipients(view, userIds);
+        List<Recipient> customRecipients =
+                recipients.stream().filter(Recipient::hasCustomRules).toList();
+        positions.forEach((int position) ->
+                offerEvent(view, position, room.getEvent(position).isFlatText() ? customRecipients : recipients));
+        for (Recipient recipient : recipients) {
+            liveEvents.getNotifiedPositions(room).addAll(recipient.retainHighlights());
+            recipient.queueNotifications(sender, invites);
+        }
+    }
+
+    private List<Recipient> createRecipients(RoomView view, List<String> userIds) {
+        return userIds.stream()
+                .map(userId -> new Recipient(
+                        userId,
+                        view,
+                        timeline.userData()
+                                .getPushRules(userId)
+                                .selectForRoom(view.getRoom().getId())))
+                .toList();
     }
 
     private static void offerEvent(RoomView view, int position, List<Recipient> recipients) {

@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.pusher;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Map;
 import org.dunmore.weft.core.state.StateEvent;
@@ -75,6 +76,16 @@ final class Recipient {
                 offerEvent(positions.getInt(index), event);
             }
         }
+    }
+
+    void dropHighlights(IntSet positions) {
+        highlightPositions.removeIf((int position) -> positions.contains(position));
+    }
+
+    /** Drops the other events, and returns the positions of the highlights. */
+    IntList retainHighlights() {
+        otherPositions.clear();
+        return highlightPositions;
     }
 
     void queueNotifications(PushSender sender, InviteScanner invites) {

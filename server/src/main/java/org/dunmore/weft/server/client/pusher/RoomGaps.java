@@ -10,7 +10,10 @@ import org.dunmore.weft.server.ServerContext;
 /** Tracks the rooms whose gap is still arriving or being scanned. Their ordinary notifications wait, and so become one. */
 final class RoomGaps {
     /** More unscanned events than this are a gap. */
-    private static final int MAX_LIVE_EVENT_COUNT = 64;
+    static final int MAX_LIVE_EVENT_COUNT = 64;
+
+    /** Outside a catch-up, this many events are scanned in about a tenth of a second. */
+    private static final int MAX_FAST_EVENT_COUNT = 16_384;
 
     /** A gap ends this long after its last scan, or its last wait for a catch-up. */
     private static final long QUIET_MILLIS = 2000;
@@ -47,6 +50,11 @@ final class RoomGaps {
         }
         nextScanMillis = now + SCAN_INTERVAL_MILLIS;
         return true;
+    }
+
+    /** Returns whether a live event behind {@code eventCount} unscanned events would wait noticeably. */
+    boolean isScanSlow(int eventCount) {
+        return eventCount > (isCatchingUp() ? MAX_LIVE_EVENT_COUNT : MAX_FAST_EVENT_COUNT);
     }
 
     /** Returns whether the room's ordinary notifications must wait. The caller repeats this while they do. */
