@@ -223,6 +223,7 @@ final class SyncBatch {
 
     /** A backlog that reaches into evicted history delays only its own room. */
     private void readRoomOrAwaitFetch(PlannedRoom planned) {
+        registry.recordRoom(user, planned.room.view().getRoom());
         try {
             readRoom(planned);
         } catch (EvictedContentException e) {

@@ -6,11 +6,13 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class SyncRegistry {
     /** The delay of a membership update in a catch-up, which would otherwise resolve the state after each pack. */
     private static final int CATCH_UP_UPDATE_MILLIS = 200;
+
+    private static final int ROOMS_PER_RECORDING = 64;
+    private static final int RECORDING_DELAY_MILLIS = 1000;
 
     private final ServerContext context;
     private final ViewRegistry views;
@@ -160,10 +165,7 @@ final class SyncRegistry {
             Set<SyncUser> subscribers =
                     subscribersByRoomNumber.computeIfAbsent(roomNumber, (int _) -> new HashSet<>(2));
             Membership membership = room.getCurrentState().getMembership(user.userId);
-            if (!user.recordedRoomNumbers.contains(roomNumber) && wasPresent(user.userId, room)) {
-                user.recordedRoomNumbers.add(roomNumber);
-                userRooms.addRoom(user.userId, room.getId());
-            }
+
             if (membership == Membership.JOIN) {
                 subscribers.add(user);
             } else {
@@ -174,6 +176,47 @@ final class SyncRegistry {
                 user.invitedRooms.add(room);
             }
         }
+        recordRooms(user);
+    }
+
+    /** Adds {@code room} to the {@link UserRooms} of {@code user}, unless the user was never present in it. */
+    void recordRoom(SyncUser user, Room room) {
+        if (!user.recordedRoomNumbers.contains(room.getNumber()) && wasPresent(user.userId, room)) {
+            user.recordedRoomNumbers.add(room.getNumber());
+            userRooms.addRoom(user.userId, room.getId());
+        }
+    }
+
+    /** Records many rooms after the response, which records those that it shows. An earlier release may have shown the others. */
+    private void recordRooms(SyncUser user) {
+        int[] roomNumbers = user.roomNumbers
+                .intStream()
+                .filter(roomNumber -> !user.recordedRoomNumbers.contains(roomNumber))
+                .toArray();
+        if (roomNumbers.length <= ROOMS_PER_RECORDING) {
+            recordRooms(user, Arrays.stream(roomNumbers).iterator());
+        } else if (!user.isRecordingRooms) {
+            user.isRecordingRooms = true;
+            PrimitiveIterator.OfInt iterator = Arrays.stream(roomNumbers).iterator();
+            Runnable job = () -> {
+                var _ = workQueue
+                        .runSlices(() ->
+                                context.commitGate().isStorageAvailable() && recordRooms(user, iterator) ? null : user)
+                        .whenComplete((_, _) -> user.isRecordingRooms = false);
+            };
+            var _ = context.eventLoop().schedule(job, RECORDING_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Returns whether rooms remain. */
+    private boolean recordRooms(SyncUser user, PrimitiveIterator.OfInt roomNumbers) {
+        for (int count = 0; count < ROOMS_PER_RECORDING && roomNumbers.hasNext(); count++) {
+            Room room = context.rooms().findRoom(roomNumbers.nextInt());
+            if (room != null) {
+                recordRoom(user, room);
+            }
+        }
+        return roomNumbers.hasNext();
     }
 
     /** Returns whether the user has or had a join, an invite or a knock. One who was only banned must not learn of the room. */

@@ -39,6 +39,8 @@ final class SyncUser {
     /** Those of {@code roomNumbers} that are known to be in {@link UserRooms}. */
     final IntSet recordedRoomNumbers = new IntOpenHashSet(2);
 
+    boolean isRecordingRooms;
+
     /** The rooms whose current state has an invite or a knock of the user. */
     final List<Room> invitedRooms = new ArrayList<>(0);
 
