@@ -113,6 +113,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [file-references](file-references.md): Which parts of an event cite a file.
 - [read-receipts](read-receipts.md): Read receipts that stay true across a heal.
 - [push](push.md): Push without work in the import.
+- [application-services](application-services.md): Bridges read the room's log, and a restore repeats no SMS.
 - [encryption-across-splits](encryption-across-splits.md): Replicated keys, so that encryption works in a split.
 - [keys-after-data-loss](keys-after-data-loss.md): Room keys and devices after a wipe or a rollback.
 - [reports](reports.md): Status reports and user lists from all servers.
