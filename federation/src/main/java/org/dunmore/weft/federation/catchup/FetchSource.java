@@ -24,7 +24,7 @@ public final class FetchSource {
     /** A first pack of 4,096 events takes five round trips in slow start, and a period is at least three. */
     private static final int TIMEOUT_PERIODS = 3;
     /** A usual pack of 4,096 events has 200 KB. */
-    private static final int MAX_FIRST_PACK_BYTES = 512 << 10;
+    public static final int MAX_FIRST_PACK_BYTES = 512 << 10;
 
     private static final long MAX_BACKOFF_MILLIS = 300_000;
     private static final long MIN_LEASE_MILLIS = 10_000;

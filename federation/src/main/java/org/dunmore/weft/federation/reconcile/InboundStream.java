@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.LogRange;
 import org.dunmore.weft.core.graph.PackImport;
 import org.dunmore.weft.core.graph.UnprovenErasureException;
 import org.dunmore.weft.federation.admission.RateMeter;
+import org.dunmore.weft.federation.catchup.FetchSource;
 import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.SiteMap;
@@ -413,7 +414,11 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
             return false;
         }
         if (link.getPeer().isShared() && isReceivingGap()) {
-            return lastPackSlow || (partialPack != null && local.getNow() - packStartMillis > SLOW_PACK_MILLIS);
+            // Only its last chunk refutes a false pack, so one of an unusual size proves nothing while it arrives.
+            return lastPackSlow
+                    || (partialPack != null
+                            && partialPackLength <= FetchSource.MAX_FIRST_PACK_BYTES
+                            && local.getNow() - packStartMillis > SLOW_PACK_MILLIS);
         }
         return awaitsGrants() || (link.isTreeEdge() && link.reportsSlowLink());
     }
