@@ -144,6 +144,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [scale](scale.md): What broke with more servers and slower links.
 - [measurements](measurements.md): The figures up to release 0.1.0. **Superseded** by [performance](../docs/performance.md).
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes of 0.3.0 cost together.
+- [reproduction-scripts](reproduction-scripts.md): The reported bugs' scripts, and the tests that replace outdated ones.
 - [failed-seeds](failed-seeds.md): Simulator seeds that failed, and their causes.
 - [recorded-bugs](recorded-bugs.md): The bugs that remained after 0.2.0. **Superseded** by [known-issues](../docs/known-issues.md).
 - [open-faults-of-the-redesigns](open-faults-of-the-redesigns.md): Faults found in the disk repair, the server log and room upgrades.

@@ -1,0 +1,21 @@
+# The federation's reproduction scripts, and the decisions that outdated some
+
+The federation reported its bugs as 121 scripts that run real servers. A script exits with 0 if the behavior is right. At `d202f780`, 109 did so unchanged.
+The other twelve assume a behavior that a decision has replaced. Each has a test in the project. Ten also ran on real servers with the smallest change that restores their premise, with and without `--control`, and passed.
+
+| Decision | Script | Change for the run | Test |
+|---|---|---|---|
+| [A deactivation is final](permanent-user-ids.md) | `next_holder_keeps_power_level` | None is possible: the reactivation gets 403 | `AccountStateTest.deactivationIsFinal`, `DeactivationTest.deactivationEndsLoginsMembershipsAndInvitesPermanently` |
+| | `reactivation_keeps_memberships` | The same | `PendingInviteTest.leaveOfADeactivatedUserWaitsForStorage` |
+| | `deactivation_keeps_invite` | Expects the reactivation to fail | `PendingInviteTest.deactivationDeclinesAnInviteToARoomWithoutALocalMember` |
+| | `restore_deactivates_active_user` | Suspends the user | `RestoreAccessTest.lostReactivationEndsNoMembership` |
+| [A moderator's redaction erases after seven days](erasure-quarantine.md) | `new_key_never_confirms_erasure` | A quarantine of 11 s | `ContestedErasureTest.originWithNewKeyConfirmsRedactionThatArrivesWithItsBan` |
+| | `restore_returns_erased_text` | The same, and the data directory is moved away | `ErasureTest.restoredOriginThatHasLeftErasesItsTextsAgain` |
+| | `erased_event_served_from_render_cache` | A quarantine of 11 s | `CanceledRedactionTest.erasureWithoutAppendReachesCachedRenderings` |
+| | `departed_origin_crash_loses_erasure` | A quarantine of 11 s | `ContestedErasureTest.departedOriginKeepsErasureThroughPowerLoss` |
+| [A restore keeps the events of the data that it replaces](disk-repair.md) | `restore_seals_honest_user` | The data directory is moved away | `HonestSealFaultTest.repeatedRestoresToBeforeAKickVoidNothing` |
+| | `clock_correction_ends_recovery_wait` | The same. Unchanged, it gets 200 for a user whose join was kept | `CatchUpTest.onlyALeaveSinceTheStartIsFinalWhateverTheClock` |
+| [A server repairs its own disk](disk-repair.md) | `restore_crashes_on_zeroed_current` | Omits `weft server`, which no longer exits | `RestoreAccessTest.warnsIfTheReplacedDataLacksAChange` |
+| An interrupted backup deletes its output | `verify_ignores_missing_uploads` | SIGKILL in place of SIGINT | `MediaTest.missingUploadsAreReportedAndARestoreKeepsThoseOfTheReplacedData`, `PartialOutputTest` |
+
+`restore_seals_honest_user` first looked like a breach of P3: the restored, isolated server answered 503 for over 40 s. It had kept its user's kick, and a recovering server gives a retryable error in place of 403.
