@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [reports](reports.md): Status reports and user lists from all servers.
 - [web-client](web-client.md): One store, and the server's order.
 - [web-client-conversations](web-client-conversations.md): Showing other clients' edits, replies and reactions truthfully.
+- [web-client-encryption](web-client-encryption.md): Olm and Megolm in several tabs over plain HTTP, and encrypted attachments.
 - [web-client-daily-work](web-client-daily-work.md): Reactions, alerts and badges.
 
 ## The lab and the build

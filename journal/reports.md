@@ -39,8 +39,3 @@ The seeds differ more than the two settings. The median idle traffic rose by 0 t
 
 **Open.** With 5 sites of 80, the busiest idle server had 8.3 and 14.4 kbit/s in two seeds, without any report message. Without reports, the second seed gave 8.9. The means are equal (2.2).
 The added links within a site probably concentrate pings on its top server; that is not verified.
-
-## Encryption in the web client: not built
-
-It needs `@matrix-org/matrix-sdk-crypto-wasm`, and a build may need only a JDK and Maven. Maven resolved neither `org.webjars.npm:matrix-org__matrix-sdk-crypto-wasm` nor
-`org.mvnpm.at.matrix-org:matrix-sdk-crypto-wasm`. What remains is to have such an artifact published, or to let the build fetch the npm package by its checksum.

@@ -7,7 +7,8 @@ architecture=${1-$(uname -m)}
 cd "$(dirname "$(readlink -f "$0")")/.."
 
 list_sources() {
-  find pom.xml .mvn ./*/pom.xml ./*/src/main packaging scripts/{build,find-jdk,launch}.sh -type f -print0 |
+  find pom.xml .mvn ./*/pom.xml ./*/src/main web/package{,-lock}.json packaging \
+    scripts/{build,find-jdk,launch}.sh -type f -print0 |
     LC_ALL=C sort -z
 }
 
@@ -31,13 +32,29 @@ repack_jar() {
   "$JAVA_HOME/bin/jar" --create --no-manifest --file "$jar" -C "$contents" .
 }
 
+# Packs the web client's encryption library, which only npm has, into JAR. npm checks the hash in package-lock.json.
+# The files are compressed here, because that would block a server's event loop for a quarter of a second.
+pack_crypto_library() {
+  local jar=$1 package=web/node_modules/@matrix-org/matrix-sdk-crypto-wasm directory name
+  (cd web && npm ci --omit=dev --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error >/dev/null)
+  directory=crypto.contents/crypto/$(node --print "require('./$package/package.json').version")
+  mkdir -p "$directory" crypto.contents/META-INF
+  for name in matrix_sdk_crypto_wasm_bg.{js,wasm}; do
+    gzip --best --no-name <"$package/pkg/$name" >"$directory/$name.gz"
+  done
+  cp "$package/LICENSE" crypto.contents/META-INF
+  cp "$package/LICENSE" "${jar%.jar}.LICENSE"
+  "$JAVA_HOME/bin/jar" --create --no-compress --file "$jar" -C crypto.contents .
+}
+
 # Runs in a copy of the sources, so that edits and other Maven runs in the checkout cannot change the result.
 assemble_release() {
   local release=$1 jar
+  mkdir -p "$release"/{lib/lab,native}
+  pack_crypto_library "$release/lib/matrix-sdk-crypto-wasm.jar"
   mvn -q -B -Dstyle.color=never "-Dnative.classifier=linux-${architecture/aarch64/aarch_64}" \
     -Dmaven.test.skip -DincludeScope=runtime package \
     org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies
-  mkdir -p "$release"/{lib/lab,native}
   cp server/target/*.jar server/target/dependency/*.jar "$release/lib"
   for jar in lab/target/*.jar lab/target/dependency/*.jar; do
     [[ -e $release/lib/${jar##*/} ]] || cp "$jar" "$release/lib/lab"
@@ -78,10 +95,12 @@ if [[ ! -d build/$hash ]]; then
   hash=$(hash_sources)
 fi
 if [[ ! -d build/$hash ]]; then
-  if ! command -v mvn >/dev/null; then
-    echo "weft: the sources need a build, and Maven (mvn) is not on PATH. Install the package maven." >&2
-    exit 1
-  fi
+  for requirement in mvn:maven npm:npm; do
+    if ! command -v "${requirement%:*}" >/dev/null; then
+      echo "weft: the sources need a build, and ${requirement%:*} is not on PATH. Install the package ${requirement#*:}." >&2
+      exit 1
+    fi
+  done
   echo "weft: building, which takes a minute or two" >&2
   work_directory=$PWD/build/.work
   trap 'rm -rf "$work_directory"' EXIT

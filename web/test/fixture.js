@@ -9,6 +9,8 @@ export const PASSWORD = "correct horse";
 export const PHONE = { viewport: { width: 360, height: 720 }, isMobile: true, hasTouch: true };
 export const DESKTOP = { viewport: { width: 1100, height: 720 } };
 export const TIMEOUT_MILLIS = 60_000;
+/** Unlike a loopback address, this name is no secure context, like a server on a LAN without HTTPS. */
+export const INSECURE_HOST = "camp.test";
 
 const ROOT_DIRECTORY = join(import.meta.dirname, "../..");
 export const WEFT_COMMAND = join(ROOT_DIRECTORY, "weft");
@@ -28,7 +30,7 @@ export class Cluster {
 
   runOperatorCommand(serverIndex, ...commandArguments) {
     const configPath = join(this.directory, `servers/${serverIndex}/weft.toml`);
-    execFileSync(WEFT_COMMAND, [...commandArguments, "--config", configPath]);
+    return execFileSync(WEFT_COMMAND, [...commandArguments, "--config", configPath], { encoding: "utf8" });
   }
 
   removeCluster() {
@@ -50,7 +52,7 @@ export class Cluster {
   async startSession(serverIndex, path, fields) {
     const user = new ApiUser(this.servers[serverIndex].client_url);
     const login = await user.callApi("POST", path, { ...fields, password: PASSWORD });
-    return Object.assign(user, { id: login.user_id, accessToken: login.access_token });
+    return Object.assign(user, { id: login.user_id, deviceId: login.device_id, accessToken: login.access_token });
   }
 }
 
@@ -73,6 +75,12 @@ class ApiUser {
     const result = await response.json();
     if (!response.ok) throw new Error(`${method} ${path}: ${response.status} ${JSON.stringify(result)}`);
     return result;
+  }
+
+  fetchMedia(uri) {
+    return fetch(uri.replace("mxc://", `${this.serverUrl}/_matrix/client/v1/media/download/`), {
+      headers: { authorization: `Bearer ${this.accessToken}` },
+    });
   }
 
   sendContent(roomId, content) {
@@ -140,7 +148,7 @@ export function launchBrowser() {
       "--no-proxy-server",
       "--use-fake-device-for-media-stream",
       "--use-fake-ui-for-media-stream",
-      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+      `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.*`,
     ],
   });
 }

@@ -15,7 +15,7 @@ export class Link {
   #server;
   #busyUntilMillis = { request: 0, response: 0 };
 
-  async openLink(serverUrl) {
+  async openLink(serverUrl, pageHost) {
     const { hostname, port } = new URL(serverUrl);
     this.#server = createServer({ noDelay: true }, (client) => {
       if (!this.#isUp) return client.destroy();
@@ -24,7 +24,7 @@ export class Link {
       this.#forwardBytes(server, client, "response");
     });
     await once(this.#server.listen(0, "127.0.0.1"), "listening");
-    this.url = `http://127.0.0.1:${this.#server.address().port}`;
+    this.url = `http://${pageHost}:${this.#server.address().port}`;
     return this;
   }
 

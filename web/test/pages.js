@@ -6,8 +6,9 @@ import { Link } from "./link.js";
 /** A cluster and a browser for the tests of one process. Each test fails on a script error or a violation of the policy. */
 class Pages {
   problems = [];
-  /** A test file can change it before its first test. */
+  /** A test file can change these two before its first test. */
   serverCount = 2;
+  pageHost = "127.0.0.1";
   #links = [];
   #userCount = 0;
 
@@ -35,7 +36,7 @@ class Pages {
 
   /** Opens the client over a link of 1 Mbit/s, which the returned page has as its property `link`. */
   async openPage(serverUrl, device = PHONE, localStorage = []) {
-    const link = await new Link().openLink(serverUrl);
+    const link = await new Link().openLink(serverUrl, this.pageHost);
     this.#links.push(link);
     const context = await this.browser.newContext({
       ...device,
@@ -86,8 +87,9 @@ export async function sendText(page, text) {
   await clickButton(page, "Send");
 }
 
-export async function startChat(page, userId) {
+export async function startChat(page, userId, isEncrypted = false) {
   await page.getByText("Message a person").click();
+  await page.getByLabel("Encrypt this chat").setChecked(isEncrypted);
   await page.getByLabel("Person", { exact: true }).fill(userId);
   await clickButton(page, "Start chat");
 }
@@ -140,4 +142,24 @@ export function waitForBadge(page, expectedText) {
     `the unread badge is "${expectedText}"`,
     async () => (await page.locator("#room-list .count").allTextContents()).join() === expectedText,
   );
+}
+
+export function attachFile(page, name, mimeType, buffer) {
+  return page.locator("#composer input[type=file]").setInputFiles({ name, mimeType, buffer });
+}
+
+export async function drawPhoto(page, width, height) {
+  const url = await page.evaluate(
+    (size) => {
+      const canvas = Object.assign(document.createElement("canvas"), size);
+      const context = canvas.getContext("2d");
+      for (let index = 0; index < 40; index++) {
+        context.fillStyle = `hsl(${index * 9} 60% 50%)`;
+        context.fillRect(index * 100, index * 40, size.width, size.height);
+      }
+      return canvas.toDataURL("image/jpeg", 1);
+    },
+    { width, height },
+  );
+  return Buffer.from(url.split(",")[1], "base64");
 }

@@ -2,27 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { clickButton, PASSWORD, saveScreenshot, submitLogin, waitUntil } from "../fixture.js";
-import { confirmAction, findMessage, pages, sendText } from "../pages.js";
-
-function attachFile(page, name, mimeType, buffer) {
-  return page.locator("#composer input[type=file]").setInputFiles({ name, mimeType, buffer });
-}
-
-async function drawPhoto(page, width, height) {
-  const url = await page.evaluate(
-    (size) => {
-      const canvas = Object.assign(document.createElement("canvas"), size);
-      const context = canvas.getContext("2d");
-      for (let index = 0; index < 40; index++) {
-        context.fillStyle = `hsl(${index * 9} 60% 50%)`;
-        context.fillRect(index * 100, index * 40, size.width, size.height);
-      }
-      return canvas.toDataURL("image/jpeg", 1);
-    },
-    { width, height },
-  );
-  return Buffer.from(url.split(",")[1], "base64");
-}
+import { attachFile, confirmAction, drawPhoto, findMessage, pages, sendText } from "../pages.js";
 
 function countStoredFiles(page) {
   return page.evaluate(async () => {

@@ -77,21 +77,3 @@ test("typed coordinates are read in several notations, and ambiguous ones are re
   await saveScreenshot(page, "location-french");
   assert.equal(await page.locator("#timeline .message").count(), 3);
 });
-
-test("an encrypted room says so, and gets no plaintext, even from the outbox", async () => {
-  const [user] = await pages.registerUsers(0);
-  const { room_id: roomId } = await user.callApi("POST", "/createRoom", { name: "Patients" });
-  const page = await pages.openRoom(user, "Patients");
-  await page.route("**/send/**", (route) => route.abort());
-  await sendText(page, "queued");
-  const content = { algorithm: "m.megolm.v1.aes-sha2" };
-  await user.callApi("PUT", `/rooms/${roomId}/state/m.room.encryption`, content);
-  await user.callApi("PUT", `/rooms/${roomId}/send/m.room.encrypted/1`, { ...content, ciphertext: "AwgA" });
-  await findMessage(page, "This message is encrypted").waitFor();
-  await page.unrouteAll();
-  await findMessage(page, "queued").getByText("Not sent").waitFor();
-  await page.locator("#encrypted-room").waitFor();
-  assert.equal(await page.locator("#draft").count(), 0);
-  assert.deepEqual(await user.readBodies(roomId), []);
-  await saveScreenshot(page, "encrypted");
-});

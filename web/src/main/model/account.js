@@ -4,6 +4,7 @@ import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { toText } from "./events.js";
 import { deleteAllFiles } from "./file-storage.js";
 import { InputError } from "./input-error.js";
+import { deleteKeyStores } from "./key-store.js";
 import { deleteValues, endSession, ownUserId, startSession } from "./storage.js";
 
 const TOKEN_STAGE = "m.login.registration_token";
@@ -77,7 +78,8 @@ export async function registerUser(username, password, token) {
 /** Deletes the login and the user's data from this device, whether or not the server answers. */
 export async function logOut() {
   const request = callApi("POST", "/logout", {});
-  deleteValues("outbox", "upload", "draft", "accepted");
+  deleteValues("outbox", "upload", "draft", "accepted", "encrypted");
+  deleteKeyStores();
   void deleteAllFiles();
   history.replaceState(null, "", "/");
   endSession();

@@ -43,7 +43,7 @@ export function encodePath(literals, ...values) {
  * @param {string} method
  * @param {string} path relative to the Matrix client API, unless it starts with /_
  * @param {object} [body]
- * @param {{idleTimeoutMillis?: number, controller?: AbortController, returnsBlob?: boolean, accessToken?: string}} [options]
+ * @param {{idleTimeoutMillis?: number, controller?: AbortController, returnsBlob?: boolean, accessToken?: string, cache?: RequestCache, headers?: Record<string, string>}} [options]
  * @returns {Promise<any>}
  */
 export async function callApi(method, path, body, options = {}) {
@@ -60,9 +60,9 @@ export async function callApi(method, path, body, options = {}) {
     restartTimer();
     response = await fetch(path.startsWith("/_") ? path : `/_matrix/client/v3${path}`, {
       method,
-      headers: accessToken ? { authorization: `Bearer ${accessToken}` } : {},
+      headers: { ...options.headers, ...(accessToken && { authorization: `Bearer ${accessToken}` }) },
       body: body ? JSON.stringify(body) : null,
-      cache: "no-store",
+      cache: options.cache ?? "no-store",
       signal: controller.signal,
     });
     const monitored = monitorResponse(response, restartTimer);

@@ -30,7 +30,7 @@ export class DirectChats {
     const partnerId = findPartner(room);
     // A room that the partner has not joined stays apart, because its messages have not reached them.
     if (!partnerId || room.joinedCount < 2) return [room];
-    const rooms = this.#listRoomsWith(partnerId).filter(({ joinedCount }) => joinedCount === 2);
+    const rooms = this.#listRoomsWith(partnerId, room.isEncrypted()).filter(({ joinedCount }) => joinedCount === 2);
     return new Set(rooms.map(findCreator)).size === 2 ? rooms.sort((a, b) => (a.id < b.id ? -1 : 1)) : [room];
   }
 
@@ -40,15 +40,22 @@ export class DirectChats {
       const inviterId = findDirectInviter(room);
       if (!inviterId || room.getExplicitName() || this.#acceptedInvites.has(room)) continue;
       if (!wasCreatedForTwo(room, inviterId)) continue;
-      if (!this.#listRoomsWith(inviterId).some((other) => findCreator(other) === ownUserId)) continue;
+      if (!this.#listRoomsWith(inviterId, room.isEncrypted()).some((other) => findCreator(other) === ownUserId))
+        continue;
       this.#acceptedInvites.add(room);
       void this.#joins.acceptInvite(room);
     }
   }
 
-  /** @param {string} userId */
-  #listRoomsWith(userId) {
-    return [...this.#rooms.values()].filter((room) => findPartner(room) === userId);
+  /**
+   * An encrypted chat and an unencrypted one are separate conversations.
+   * @param {string} userId
+   * @param {boolean} isEncrypted
+   */
+  #listRoomsWith(userId, isEncrypted) {
+    return [...this.#rooms.values()].filter(
+      (room) => findPartner(room) === userId && room.isEncrypted() === isEncrypted,
+    );
   }
 }
 
@@ -59,11 +66,11 @@ export function findDirectInviter(room) {
 }
 
 /**
- * Returns the other user of an unnamed, private, unencrypted room of two that no upgrade has replaced.
+ * Returns the other user of an unnamed, private room of two that no upgrade has replaced.
  * @param {Room} room
  */
 function findPartner(room) {
-  if (getSuccessorId(room) || room.state.isEncrypted()) return undefined;
+  if (getSuccessorId(room)) return undefined;
   const hasTwoUsers = room.section === "join" && room.joinedCount + room.invitedCount === 2;
   const [userId] = room.heroIds;
   return hasTwoUsers && !room.getExplicitName() && room.state.isPrivate() && wasCreatedForTwo(room, userId)

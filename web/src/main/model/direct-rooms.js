@@ -2,6 +2,7 @@
 import { openWhenJoined, requestRoomCreation } from "./actions.js";
 import { callApi, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { findDirectInviter } from "./direct-chats.js";
+import { ENCRYPTION_TYPE } from "./events.js";
 import { InputError } from "./input-error.js";
 import { RoomState } from "./room-state.js";
 import { ownUserId } from "./storage.js";
@@ -14,13 +15,16 @@ const DIRECT_PATH = encodePath`/user/${ownUserId}/account_data/m.direct`;
 let lastUpdate = Promise.resolve();
 
 /**
- * Opens a room that only the user and `userId` can read, and creates one if there is none.
+ * Opens a room that only the user and `userId` can read, and creates one if there is none. It prefers an encrypted one.
  * @param {string} userId
  */
-export async function openDirectRoom(userId) {
+export async function openDirectRoom(userId, requiresEncryption = false) {
   if (userId === ownUserId) throw new InputError("ownUserId");
   await store.waitForSync();
-  const roomId = (await findDirectRoom(userId)) ?? (await joinDirectRoom(userId)) ?? (await createDirectRoom(userId));
+  const roomId =
+    (await findDirectRoom(userId, requiresEncryption)) ??
+    (await joinDirectRoom(userId, requiresEncryption)) ??
+    (await createDirectRoom(userId, requiresEncryption));
   const room = store.rooms.get(roomId);
   const currentId = room ? store.directChats.listRooms(room)[0].id : roomId;
   store.selectRoom(currentId);
@@ -37,13 +41,16 @@ export async function acceptInvite(room) {
 /**
  * Also tries the rooms that are named after `userId`, because an update of m.direct may have failed.
  * @param {string} userId
+ * @param {boolean} requiresEncryption
  */
-async function findDirectRoom(userId) {
+async function findDirectRoom(userId, requiresEncryption) {
   const unnamedIds = [...store.rooms.values()]
     .filter((room) => room.section === "join" && room.heroIds.join() === userId && !room.getExplicitName())
     .map((room) => room.id);
-  for (const roomId of new Set([...listRoomIds(await fetchOptional(DIRECT_PATH), userId), ...unnamedIds])) {
-    if (await isPrivateWith(roomId, userId)) return roomId;
+  const roomIds = [...listRoomIds(await fetchOptional(DIRECT_PATH), userId), ...unnamedIds];
+  const encryptedIds = roomIds.filter((roomId) => store.rooms.get(roomId)?.isEncrypted());
+  for (const roomId of new Set([...encryptedIds, ...roomIds])) {
+    if (await isPrivateWith(roomId, userId, requiresEncryption)) return roomId;
   }
   return undefined;
 }
@@ -52,40 +59,53 @@ async function findDirectRoom(userId) {
  * Accepts a direct invite from `userId`. An invite does not list the room's members, so they are checked after the join.
  * Returns undefined if the join fails, as it does across a split, where a new room can still be created.
  * @param {string} userId
+ * @param {boolean} requiresEncryption
  */
-async function joinDirectRoom(userId) {
-  const room = [...store.rooms.values()].find((room) => findDirectInviter(room) === userId);
+async function joinDirectRoom(userId, requiresEncryption) {
+  const invites = [...store.rooms.values()].filter((room) => findDirectInviter(room) === userId);
+  const room = invites.find((invite) => invite.isEncrypted()) ?? (requiresEncryption ? undefined : invites[0]);
   if (!room) return undefined;
   if (store.joins.isJoining(room.id)) throw new InputError("joinIsRunning");
   if (!(await store.joins.joinRoom(room.id, room.getName(), ""))) {
     store.joins.removeEntry(room.id);
     return undefined;
   }
-  return (await isPrivateWith(room.id, userId)) ? room.id : undefined;
-}
-
-/** @param {string} userId */
-function createDirectRoom(userId) {
-  // A third user who is invited later must not read the earlier messages.
-  const visibility = { type: "m.room.history_visibility", content: { history_visibility: "invited" } };
-  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId], initial_state: [visibility] };
-  return requestRoomCreation(options, (roomId) => isPrivateWith(roomId, userId));
+  return (await isPrivateWith(room.id, userId, requiresEncryption)) ? room.id : undefined;
 }
 
 /**
- * Returns whether the user is joined, `userId` is joined or invited, nobody else can read the room, and this page can
- * write to it. It asks the server, because the page loads members lazily.
+ * @param {string} userId
+ * @param {boolean} isEncrypted
+ */
+async function createDirectRoom(userId, isEncrypted) {
+  // A third user who is invited later must not read the earlier messages.
+  const visibility = { type: "m.room.history_visibility", content: { history_visibility: "invited" } };
+  const encryption = { type: ENCRYPTION_TYPE, content: { algorithm: "m.megolm.v1.aes-sha2" } };
+  const initialState = isEncrypted ? [visibility, encryption] : [visibility];
+  const options = { preset: "trusted_private_chat", is_direct: true, invite: [userId], initial_state: initialState };
+  try {
+    return await requestRoomCreation(options, (roomId) => isPrivateWith(roomId, userId, isEncrypted));
+  } catch (error) {
+    if (isEncrypted && requireApiError(error).status === 502) throw new InputError("keysUnreachable", { user: userId });
+    throw error;
+  }
+}
+
+/**
+ * Returns whether the user is joined, `userId` is joined or invited, and nobody else can read the room. It asks the
+ * server, because the page loads members lazily.
  * @param {string} roomId
  * @param {string} userId
+ * @param {boolean} requiresEncryption
  */
-async function isPrivateWith(roomId, userId) {
+async function isPrivateWith(roomId, userId, requiresEncryption) {
   const state = new RoomState();
   try {
     state.applyEvents(await callApi("GET", encodePath`/rooms/${roomId}/state`));
   } catch (error) {
     if (requireApiError(error).isTemporary()) throw error;
   }
-  if (state.isEncrypted()) return false;
+  if (requiresEncryption && !state.isEncrypted()) return false;
   const userIds = state.listUserIds("join", "invite");
   return (
     state.getMembership(ownUserId) === "join" && userIds.length === 2 && userIds.includes(userId) && state.isPrivate()

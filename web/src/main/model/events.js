@@ -8,6 +8,10 @@
  * @property {string} [state_key]
  * @property {string} [redacts]
  * @property {Record<string, any>} [unsigned]
+ * @property {DecryptionState} [decryptionState] only in the page's plain form of an encrypted event
+ * @property {boolean} [hasUnreadableEdit] likewise; whether its latest edit cannot be decrypted
+ *
+ * @typedef {"pending" | "decrypted" | "missingKey" | "invalid"} DecryptionState
  */
 
 export const MEMBER_TYPE = "m.room.member";

@@ -1,3 +1,4 @@
+/** @import { MediaSource } from "./downloads.js" */
 import { notifyChange } from "./changes.js";
 import { fetchFile } from "./downloads.js";
 
@@ -23,10 +24,10 @@ export class FileRequests {
 
   /**
    * @param {string} eventId
-   * @param {string} uri
+   * @param {MediaSource} source
    * @param {string | undefined} savedName the name under which the browser saves the file; undefined to only play it
    */
-  async startRequest(eventId, uri, savedName) {
+  async startRequest(eventId, source, savedName) {
     const controller = new AbortController();
     /** @param {Omit<FileRequest, "controller">} state */
     const setState = (state) => {
@@ -36,7 +37,7 @@ export class FileRequests {
     };
     setState({});
     try {
-      const blob = await fetchFile(uri, controller.signal, () => setState({ isDelayed: true }));
+      const blob = await fetchFile(source, controller.signal, () => setState({ isDelayed: true }));
       controller.signal.throwIfAborted();
       const url = URL.createObjectURL(blob);
       setState({ url });

@@ -1,21 +1,27 @@
 /** @import { DraftRelation } from "./draft-relation.js" */
 /** @import { MatrixEvent } from "./events.js" */
-/** @import { Room } from "./room.js" */
+/** @import { KeyExchange } from "./key-exchange.js" */
 import { ApiError, callApi, createTransactionId, encodePath, fetchOptional, requireApiError } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { createTextContent } from "./draft-relation.js";
-import { getArrivalIndex, REACTION_TYPE, TRANSACTION_ID_PROPERTY } from "./events.js";
+import { ENCRYPTED_TYPE, getArrivalIndex, MESSAGE_TYPES, REACTION_TYPE, TRANSACTION_ID_PROPERTY } from "./events.js";
+import { NO_RECIPIENT_CODE } from "./key-exchange.js";
+import { Room } from "./room.js";
 import { listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
 
-const OWN_MESSAGES_FILTER = JSON.stringify({ types: ["m.room.message"], senders: [ownUserId] });
+const OWN_MESSAGES_FILTER = JSON.stringify({ types: MESSAGE_TYPES, senders: [ownUserId] });
 const CHECK_INTERVAL_MILLIS = 1000;
-/** The error code with which the page itself refuses to send plaintext to an encrypted room. */
-export const ENCRYPTED_ROOM_CODE = "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM";
+/** With this query, the server refuses an event with ENCRYPTED_ROOM_CODE if the room is encrypted. */
+const UNENCRYPTED_ROOM_QUERY = "?org.dunmore.weft.unless_encrypted=true";
+const ENCRYPTED_ROOM_CODE = "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM";
+/** The error code with which the page refuses a file that it uploaded before its room was encrypted. */
+export const UNENCRYPTED_FILE_CODE = "ORG.DUNMORE.WEFT_UNENCRYPTED_FILE";
 
 /**
  * @typedef {object} Attempt
  * @property {string} [deviceId]
+ * @property {boolean} [isEncrypted]
  * @property {number} arrivalIndex the last arrival that the sync had delivered before the attempt
  *
  * @typedef {object} OutgoingMessage
@@ -42,9 +48,14 @@ export class Outbox {
   #checksByTransactionId = new Map();
   #checkTask = new Task(CHECK_INTERVAL_MILLIS);
   #rooms;
+  #keyExchange;
 
-  /** @param {Map<string, Room>} rooms */
-  constructor(rooms) {
+  /**
+   * @param {Map<string, Room>} rooms
+   * @param {KeyExchange} keyExchange
+   */
+  constructor(rooms, keyExchange) {
+    this.#keyExchange = keyExchange;
     this.#rooms = rooms;
     addEventListener("storage", () => this.#readMessages());
   }
@@ -75,16 +86,24 @@ export class Outbox {
   }
 
   /**
-   * Queues each message that an upgraded room has refused for its replacement, unless it changes an old message.
+   * Queues each message that an upgraded room has refused for its replacement, unless it changes an old message
+   * or would lose its encryption.
    * @param {(room: Room) => Room | undefined} findSuccessor
    */
   redirectRefusedMessages(findSuccessor) {
     for (const message of this.messages.filter(({ failure }) => failure?.status === 403)) {
       const room = this.#rooms.get(message.roomId);
-      const roomId = room && findSuccessor(room)?.id;
+      const successor = room && findSuccessor(room);
+      const roomId = room?.isEncrypted() && !successor?.isEncrypted() ? undefined : successor?.id;
       if (roomId && !message.reactionTargetId && !message.relation?.edit)
         this.#updateMessage(message, { roomId, failure: undefined, isRefused: false, firstAttempt: undefined });
     }
+  }
+
+  /** Call it when another user's devices have changed. */
+  retryKeylessMessages() {
+    for (const { roomId, failure } of this.messages)
+      if (failure?.body.errcode === NO_RECIPIENT_CODE) this.#sendTasksByRoomId.get(roomId)?.cancelDelay();
   }
 
   /** @param {(message: OutgoingMessage) => boolean} isDelayed whether a message must not be sent yet */
@@ -111,26 +130,23 @@ export class Outbox {
 
   /** @param {OutgoingMessage} message */
   async #sendMessage(message) {
-    const { roomId, transactionId, reactionTargetId, firstAttempt } = message;
-    if (!firstAttempt) {
-      const arrivalIndex = this.#rooms.get(roomId)?.unread.lastArrival.index ?? Number.MAX_SAFE_INTEGER;
-      this.#updateMessage(message, { firstAttempt: { deviceId: session?.device_id, arrivalIndex } });
+    // Another tab may have queued the message for a room that this tab's sync has not delivered yet.
+    const room = this.#rooms.get(message.roomId) ?? new Room(message.roomId, "join");
+    // Matrix does not encrypt a reaction, because servers aggregate its key.
+    const isEncrypted = room.isEncrypted() && !message.reactionTargetId;
+    if (!message.firstAttempt) {
+      const arrivalIndex = this.#rooms.has(room.id) ? room.unread.lastArrival.index : Number.MAX_SAFE_INTEGER;
+      this.#updateMessage(message, { firstAttempt: { deviceId: session?.device_id, isEncrypted, arrivalIndex } });
     }
     try {
-      if (this.#rooms.get(roomId)?.state.isEncrypted()) throw new ApiError(400, { errcode: ENCRYPTED_ROOM_CODE });
-      const path = encodePath`/rooms/${roomId}/send/${reactionTargetId ? REACTION_TYPE : "m.room.message"}/${transactionId}`;
-      const content = {
-        ...createContent(message),
-        [TRANSACTION_ID_PROPERTY]: transactionId,
-        // A queued message can reach the server after others that the user has not seen.
-        "org.dunmore.weft.keeps_unread": true,
-      };
-      const eventId = (await this.#findEarlierCopy(message)) ?? (await callApi("PUT", path, content)).event_id;
+      const eventId =
+        (await this.#findEarlierCopy(message, isEncrypted)) ?? (await this.#putEvent(room, message, isEncrypted));
       this.#updateMessage(message, { eventId, failure: undefined });
     } catch (error) {
       const failure = requireApiError(error);
       // Another device or an earlier login has already sent this reaction.
       if (failure.body.errcode === "M_DUPLICATE_ANNOTATION") return this.removeMessage(message);
+      if (failure.body.errcode === ENCRYPTED_ROOM_CODE) return room.markEncrypted();
       const isRefused = !failure.isTemporary();
       this.#updateMessage(message, { failure: { status: failure.status, body: failure.body }, isRefused });
       if (!isRefused) throw error;
@@ -138,11 +154,44 @@ export class Outbox {
   }
 
   /**
-   * A transaction ID is valid for one device. After a new login, the history tells whether an earlier attempt succeeded.
+   * Returns the event's ID, or undefined if the user has canceled the message during its encryption.
+   * @param {Room} room
    * @param {OutgoingMessage} message
+   * @param {boolean} isEncrypted
+   * @returns {Promise<string | undefined>}
    */
-  async #findEarlierCopy({ roomId, transactionId, firstAttempt }) {
-    if (!firstAttempt || firstAttempt.deviceId === session?.device_id) return undefined;
+  async #putEvent(room, message, isEncrypted) {
+    const { transactionId, reactionTargetId, attachment } = message;
+    // A queued message can reach the server after others that the user has not seen.
+    const metadata = { [TRANSACTION_ID_PROPERTY]: transactionId, "org.dunmore.weft.keeps_unread": true };
+    let type = reactionTargetId ? REACTION_TYPE : "m.room.message";
+    /** @type {MatrixEvent["content"]} */
+    let content = { ...createContent(message), ...metadata };
+    if (isEncrypted) {
+      if (attachment?.url || attachment?.info?.thumbnail_url)
+        throw new ApiError(400, { errcode: UNENCRYPTED_FILE_CODE });
+      // Servers keep a file, and let the members fetch it, only if an event cites it.
+      const files = [attachment?.file, attachment?.info?.thumbnail_file].filter(Boolean).map(({ url }) => ({ url }));
+      content = { ...(await this.#keyExchange.encryptContent(room, type, content)), ...metadata };
+      if (files.length > 0) content["org.dunmore.weft.files"] = files;
+      type = ENCRYPTED_TYPE;
+      if (!readValue("outbox", transactionId)) return undefined;
+    }
+    const query = type === "m.room.message" ? UNENCRYPTED_ROOM_QUERY : "";
+    return (await callApi("PUT", encodePath`/rooms/${room.id}/send/${type}/${transactionId}` + query, content))
+      .event_id;
+  }
+
+  /**
+   * A transaction ID is valid for one device and one event type. After a change of either, the history tells whether an
+   * earlier attempt succeeded.
+   * @param {OutgoingMessage} message
+   * @param {boolean} isEncrypted
+   */
+  async #findEarlierCopy({ roomId, transactionId, firstAttempt }, isEncrypted) {
+    if (!firstAttempt) return undefined;
+    if (firstAttempt.deviceId === session?.device_id && isEncrypted === Boolean(firstAttempt.isEncrypted))
+      return undefined;
     for (let token = ""; ; ) {
       /** @type {{chunk: MatrixEvent[], end?: string}} */
       const page = await callApi(

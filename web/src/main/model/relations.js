@@ -1,5 +1,5 @@
 /** @import { MatrixEvent } from "./events.js" */
-import { applyRedactions, isRedacted, TRANSACTION_ID_PROPERTY, toText } from "./events.js";
+import { applyRedactions, ENCRYPTED_TYPE, isRedacted, TRANSACTION_ID_PROPERTY, toText } from "./events.js";
 
 /** The quotation with which older clients start the body of a reply. */
 const REPLY_FALLBACK = /^(?:> [^\n]*\n)+\n/;
@@ -15,9 +15,9 @@ export function getTargetId(event) {
 }
 
 /** @param {MatrixEvent} event */
-export function isEdit({ content, state_key: stateKey }) {
-  const newContent = content["m.new_content"];
-  return content["m.relates_to"]?.rel_type === "m.replace" && stateKey === undefined && newContent instanceof Object;
+export function isEdit({ type, content, state_key: stateKey }) {
+  const hasNewContent = type === ENCRYPTED_TYPE || content["m.new_content"] instanceof Object;
+  return content["m.relates_to"]?.rel_type === "m.replace" && stateKey === undefined && hasNewContent;
 }
 
 /**
@@ -49,6 +49,7 @@ export function findLatestEdit(event) {
  * @returns {MatrixEvent["content"]}
  */
 export function getCurrentContent(event) {
+  if (event.type === ENCRYPTED_TYPE) return {};
   const edit = isEdit(event) ? event : findLatestEdit(event);
   if (edit) return edit.content["m.new_content"];
   const { content } = event;

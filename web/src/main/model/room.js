@@ -58,6 +58,7 @@ export class Room {
   isFromCache = false;
   /** Whether the room may differ from its entry in the cache. */
   isDirty = false;
+  #wasEncrypted;
 
   /**
    * @param {string} id
@@ -66,9 +67,25 @@ export class Room {
   constructor(id, section) {
     this.id = id;
     this.section = section;
+    this.#wasEncrypted = readValue("encrypted", id) === true;
     this.draftText = toText(readValue("draft", id));
     /** @type {DraftRelation | null} */
     this.draftRelation = readValue("draft", `${id} relation`);
+  }
+
+  /** A room stays encrypted for this user if a heal or a restore drops its encryption event. */
+  isEncrypted() {
+    return this.#wasEncrypted || this.state.isEncrypted();
+  }
+
+  markEncrypted() {
+    if (this.#wasEncrypted) return;
+    this.#wasEncrypted = true;
+    try {
+      writeValue("encrypted", this.id, true);
+    } catch {
+      // The storage quota is exceeded, so no message can be queued. After a reload, the sync marks the room again.
+    }
   }
 
   getName() {
@@ -162,6 +179,7 @@ export class Room {
     }
     this.membersTask.isStale ||= followsGap;
     this.state.applyEvents(stateEvents);
+    if (this.state.isEncrypted()) this.markEncrypted();
     if (section === "leave") this.#applyDeparture(events, previousMember, isFirstUpdate);
     if (section !== "invite") this.memberBeforeInvite = undefined;
     this.section = section;

@@ -2,7 +2,7 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "encrypted" | "device" | "inbox" | "revision"} Category */
 
 const SESSION_KEY = "weft.session";
 
@@ -30,13 +30,13 @@ export function startSession(newSession) {
 }
 
 /**
- * Deletes the login and the cached history. Drafts and unsent messages stay for the user's next login.
+ * Deletes the login and the cached history. Drafts, unsent messages and room keys stay for the user's next login.
  * @param {TextKey} [noticeKey] a text for the login form
  */
 export function endSession(noticeKey) {
   if (isSessionCurrent()) {
     localStorage.removeItem(SESSION_KEY);
-    deleteValues("cache");
+    deleteValues("cache", "inbox");
   }
   session = null;
   logoutNoticeKey = noticeKey;

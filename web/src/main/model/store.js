@@ -5,9 +5,12 @@
 import { sleepMillis } from "./api.js";
 import { deleteRoom, loadRooms, saveRoom } from "./cache.js";
 import { notifyChange } from "./changes.js";
+import { Decryption } from "./decryption.js";
 import { DirectChats } from "./direct-chats.js";
 import { FileRequests } from "./file-requests.js";
 import { Joins } from "./joins.js";
+import { KeyExchange } from "./key-exchange.js";
+import { hasKeyStore } from "./key-store.js";
 import { Outbox } from "./outbox.js";
 import { getTargetId } from "./relations.js";
 import { Room } from "./room.js";
@@ -23,8 +26,10 @@ const SAVE_INTERVAL_MILLIS = 5000;
 /** All state of the page. Views render from it, and after each change it starts the requests that the state calls for. */
 class Store {
   rooms = new Map(loadRooms().map((room) => [room.id, room]));
-  outbox = new Outbox(this.rooms);
-  uploads = new Uploads(this.outbox);
+  keyExchange = new KeyExchange();
+  decryption = new Decryption(() => this.#needsKeys());
+  outbox = new Outbox(this.rooms, this.keyExchange);
+  uploads = new Uploads(this.rooms, this.outbox);
   joins = new Joins(this.rooms);
   directChats = new DirectChats(this.rooms, this.joins);
   badges = new RoomBadges();
@@ -138,6 +143,8 @@ class Store {
     this.joins.resumeAcceptedInvites();
     this.directChats.acceptCrossedInvites();
     if (this.sync.failure) this.uploads.restartOrderTimeouts();
+    if (this.#needsKeys()) this.keyExchange.startRequests();
+    this.decryption.startRequests();
     this.outbox.startRequests((message) => this.uploads.isDelaying(message));
     for (const room of this.rooms.values()) room.unread.sendPendingReceipt();
     const room = this.getOpenRoom();
@@ -164,6 +171,11 @@ class Store {
     if (this.panel === "late" || isIdle) room.late.startListRequest(this.panel === "late");
   }
 
+  /** An invite counts, because its sender's messages wait for this device's keys. */
+  #needsKeys() {
+    return hasKeyStore() || [...this.rooms.values()].some((room) => room.section !== "leave" && room.isEncrypted());
+  }
+
   /** A restored server reuses arrival indexes and may lack rooms, so each room counts as cached until a sync confirms it. */
   #handleRollback() {
     for (const room of this.rooms.values()) room.isFromCache = true;
@@ -172,6 +184,8 @@ class Store {
 
   /** @param {Record<string, any>} response */
   #applySync(response) {
+    this.keyExchange.saveSync(response, !this.hasSynced);
+    if (response.device_lists?.changed?.length > 0) this.outbox.retryKeylessMessages();
     const unconfirmedCount = this.#listUnconfirmedRooms().length;
     for (const section of /** @type {Section[]} */ (["leave", "invite", "join"])) {
       for (const [roomId, update] of Object.entries(response.rooms?.[section] ?? {})) {

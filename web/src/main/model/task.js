@@ -8,7 +8,8 @@ export class Task {
   /** Whether the last result is outdated. It is cleared at the start of a run, so a change during a run is not lost. */
   isStale = true;
   isRunning = false;
-  hasFailed = false;
+  /** @type {import("./api.js").ApiError | undefined} why the last run failed */
+  error;
   #nextStartMillis = 0;
 
   /** @param {number} intervalMillis the least time between the end of a run and the start of the next */
@@ -32,12 +33,13 @@ export class Task {
     this.isStale = false;
     try {
       await action();
-      this.hasFailed = false;
+      this.error = undefined;
       this.#nextStartMillis = performance.now() + this.intervalMillis;
     } catch (error) {
-      this.isStale = this.hasFailed = true;
+      this.isStale = true;
       this.#nextStartMillis = performance.now() + RETRY_MILLIS;
-      this.#nextStartMillis += requireApiError(error).body.retry_after_ms ?? 0;
+      this.error = requireApiError(error);
+      this.#nextStartMillis += this.error.body.retry_after_ms ?? 0;
     } finally {
       this.isRunning = false;
       notifyChange();

@@ -1,4 +1,5 @@
 /** @import { Outbox, OutgoingMessage } from "./outbox.js" */
+/** @import { Room } from "./room.js" */
 import { createTransactionId } from "./api.js";
 import { notifyChange } from "./changes.js";
 import { deleteFile, loadFile, saveFile } from "./file-storage.js";
@@ -16,10 +17,15 @@ export class Uploads {
   /** @type {Upload[]} */
   items = [];
   #lastResult = Promise.resolve();
+  #rooms;
   #outbox;
 
-  /** @param {Outbox} outbox */
-  constructor(outbox) {
+  /**
+   * @param {Map<string, Room>} rooms
+   * @param {Outbox} outbox
+   */
+  constructor(rooms, outbox) {
+    this.#rooms = rooms;
     this.#outbox = outbox;
     addEventListener("beforeunload", (event) => {
       if (session && this.items.some((upload) => !upload.error)) event.preventDefault();
@@ -99,7 +105,8 @@ export class Uploads {
    */
   async #runUpload(upload, getFile) {
     try {
-      const content = await upload.createContent(await getFile());
+      const isEncrypted = () => this.#rooms.get(upload.roomId)?.isEncrypted() === true;
+      const content = await upload.createContent(await getFile(), isEncrypted);
       upload.controller.signal.throwIfAborted();
       this.#outbox.addMessage(upload.roomId, content.body, { attachment: content }, upload.id);
       this.removeUpload(upload);

@@ -1,12 +1,15 @@
 /** @import { ScaledPhoto } from "./photos.js" */
 import { ApiError, callApi, encodePath, sleepMillis } from "./api.js";
 import { notifyChange } from "./changes.js";
+import { encryptFile } from "./encrypted-files.js";
 import { shrinkPhoto } from "./photos.js";
 import { session } from "./storage.js";
 import { RETRY_MILLIS } from "./task.js";
 
 /** The operating system buffers an upload, so on a slow link its progress pauses for long. */
 const IDLE_TIMEOUT_MILLIS = 120_000;
+/** The server would cite an upload without a name in each encrypted event, whereas this page cites its own. */
+const ENCRYPTED_FILE_NAME = "encrypted";
 
 export class FileSizeError extends Error {
   /** @param {number} maxBytes */
@@ -47,44 +50,51 @@ export class Upload {
   /**
    * Uploads `file`, and returns the content of its message.
    * @param {File} file
+   * @param {() => boolean} isEncrypted whether its room is
    */
-  async createContent(file) {
+  async createContent(file, isEncrypted) {
     const duration = this.voiceMillis;
     const scaled = await shrinkPhoto(file);
     if (scaled) {
       const body = `${file.name.replace(/\.[^.]*$/, "")}.jpg`;
-      const url = await this.#uploadBlob(scaled.photo.blob, body);
+      const source = await this.#uploadBlob(scaled.photo.blob, body, isEncrypted);
+      const thumbnailSource = await this.#uploadBlob(scaled.thumbnail.blob, "", isEncrypted);
       const info = {
         ...describePhoto(scaled.photo),
-        thumbnail_url: await this.#uploadBlob(scaled.thumbnail.blob, ""),
+        thumbnail_url: thumbnailSource.url,
+        thumbnail_file: thumbnailSource.file,
         thumbnail_info: describePhoto(scaled.thumbnail),
       };
-      return { msgtype: "m.image", body, url, info };
+      return { msgtype: "m.image", body, ...source, info };
     }
     return {
       msgtype: `m.${/^(audio|video|image(?=\/gif$))\//.exec(file.type)?.[1] ?? "file"}`,
       body: file.name,
-      url: await this.#uploadBlob(file, file.name),
+      ...(await this.#uploadBlob(file, file.name, isEncrypted)),
       info: { mimetype: file.type || undefined, size: file.size, duration },
       ...(duration !== undefined && { "org.matrix.msc3245.voice": {}, "org.matrix.msc1767.audio": { duration } }),
     };
   }
 
   /**
-   * Retries after temporary failures, and returns the file's URI.
+   * Retries after temporary failures, and returns the file's URI, or its EncryptedFile object.
    * @param {Blob} blob
    * @param {string} name
-   * @returns {Promise<string>}
+   * @param {() => boolean} isEncrypted
+   * @returns {Promise<{url?: string, file?: object}>}
    */
-  async #uploadBlob(blob, name) {
+  async #uploadBlob(blob, name, isEncrypted) {
     for (;;) {
       try {
         const maxBytes = (await callApi("GET", "/_matrix/client/v1/media/config"))["m.upload.size"];
         if (blob.size > maxBytes) throw new FileSizeError(maxBytes);
+        const encrypted = isEncrypted() && (await encryptFile(blob));
         this.controller.signal.throwIfAborted();
-        const uri = await this.#sendRequest(blob, name);
+        const url = await (encrypted
+          ? this.#sendRequest(encrypted.blob, ENCRYPTED_FILE_NAME)
+          : this.#sendRequest(blob, name));
         this.temporaryError = undefined;
-        return uri;
+        return encrypted ? { file: { ...encrypted.encryption, url } } : { url };
       } catch (error) {
         if (!(error instanceof ApiError) || !error.isTemporary() || this.controller.signal.aborted) throw error;
         this.isRetrying = true;

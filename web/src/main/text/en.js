@@ -122,9 +122,6 @@ export const ENGLISH = {
   pollEnded: "Asked to end the poll",
   messageRemoved: "Message removed",
   messageUnsupported: "This page cannot show this message",
-  messageEncrypted: "This message is encrypted. Read it in a Matrix app that supports encryption.",
-  roomEncrypted:
-    "This room is encrypted. This page cannot read or send its messages. Use a Matrix app that supports encryption.",
   reply: "Reply",
   replying: "Replying to",
   editing: "Editing",
@@ -311,4 +308,42 @@ export const ENGLISH = {
   recordVoiceNote: "Record a voice note",
   uploadRetrying: "Not sent yet. Keep this page open.",
   voiceNote: "Voice note",
+
+  // Encryption
+  roomEncrypted: "🔒 Encrypted",
+  encryptChat: "Encrypt this chat",
+  encryptChatHint: "Servers then cannot read or search it. Its keys are in this browser, and a logout deletes them.",
+  encryptedMessage: "Encrypted message",
+  notEncrypted: "Not encrypted",
+  reactionsNotEncrypted: "Reactions are not encrypted.",
+  messageDecrypting: "This message is encrypted. Preparing to decrypt it…",
+  messageLacksKey:
+    "This message cannot be decrypted: this device has no key for it. The key may still arrive. If the message is older than your login, import your key file.",
+  messageUndecryptable: "This message cannot be decrypted: it is damaged or forged. Ask its sender to send it again.",
+  editUndecryptable: "This text is outdated. Its latest edit cannot be decrypted.",
+  fileUndecryptable: "This file cannot be decrypted. Ask its sender to send it again.",
+  fileNotEncrypted: "This file was uploaded before the room was encrypted. Attach it again.",
+  noRecipientKeys:
+    "Nobody else can decrypt this yet. The other person must open Weft, and their keys must reach your server. This page then sends it, if it is open.",
+  keysUnreachable:
+    "The server of {user} is unreachable, and your server has none of their keys. Try again when the link is back.",
+  encryptionFailed:
+    "Encryption does not work in this browser at the moment. Free some storage, leave private mode, or update the browser.",
+  keysLost: "This browser has deleted your encryption keys. Log in again; your unsent messages are kept.",
+  confirmKeyDeletion: "Log out and delete your encryption keys?",
+  logoutDeletesKeys:
+    "You cannot read your encrypted messages after the next login, unless you first export a file under “Encryption keys”.",
+  encryptionKeys: "Encryption keys",
+  keysAreHere:
+    "The keys of your encrypted messages are only in this browser. Export them to read the messages up to now after a logout or on another device.",
+  noKeysHere:
+    "This browser has no keys yet. With keys, others can start an encrypted chat with you even while your server is unreachable. The download takes 2 MB.",
+  createKeys: "Create keys",
+  exportKeys: "Export keys",
+  importKeys: "Import keys",
+  newPassphrase: "New passphrase, at least 12 characters",
+  keyFile: "Key file",
+  filePassphrase: "Passphrase of the file",
+  keysImported: "Imported keys: {number}",
+  wrongKeyFile: "The passphrase is wrong, or this is not a key file.",
 };

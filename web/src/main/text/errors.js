@@ -3,7 +3,9 @@
 import { ApiError } from "../model/api.js";
 import { LostFileError } from "../model/file-storage.js";
 import { InputError } from "../model/input-error.js";
-import { ENCRYPTED_ROOM_CODE } from "../model/outbox.js";
+import { NO_RECIPIENT_CODE } from "../model/key-exchange.js";
+import { ENCRYPTION_FAILED_CODE } from "../model/key-store.js";
+import { UNENCRYPTED_FILE_CODE } from "../model/outbox.js";
 import { PhotoFormatError } from "../model/photos.js";
 import { getText } from "./translate.js";
 
@@ -14,7 +16,9 @@ const KEYS_BY_ERROR_CODE = {
   M_TOO_LARGE: "tooLarge",
   M_USER_IN_USE: "userNameInUse",
   M_WEAK_PASSWORD: "passwordTooShort",
-  [ENCRYPTED_ROOM_CODE]: "roomEncrypted",
+  [ENCRYPTION_FAILED_CODE]: "encryptionFailed",
+  [NO_RECIPIENT_CODE]: "noRecipientKeys",
+  [UNENCRYPTED_FILE_CODE]: "fileNotEncrypted",
 };
 
 /** @type {Record<number, TextKey | undefined>} */
@@ -30,7 +34,7 @@ const KEYS_BY_STATUS = {
 };
 
 /** These cover many causes, so the server's English text is offered as a detail. */
-const GENERAL_KEYS = ["invalidRequest", "forbidden", "notFound", "unexpectedError"];
+const GENERAL_KEYS = ["encryptionFailed", "invalidRequest", "forbidden", "notFound", "unexpectedError"];
 
 /**
  * Returns a sentence in the user's language, and a technical detail, which may be empty.

@@ -131,9 +131,6 @@ export const FRENCH = {
   pollEnded: "A demandé la fin du sondage",
   messageRemoved: "Message supprimé",
   messageUnsupported: "Cette page ne peut pas afficher ce message",
-  messageEncrypted: "Ce message est chiffré. Lisez-le dans une application Matrix qui gère le chiffrement.",
-  roomEncrypted:
-    "Ce salon est chiffré. Cette page ne peut ni lire ni envoyer ses messages. Utilisez une application Matrix qui gère le chiffrement.",
   reply: "Répondre",
   replying: "Réponse à",
   editing: "Modification de",
@@ -331,4 +328,45 @@ export const FRENCH = {
   recordVoiceNote: "Enregistrer un message vocal",
   uploadRetrying: "Pas encore envoyé. Gardez cette page ouverte.",
   voiceNote: "Message vocal",
+
+  // Encryption
+  roomEncrypted: "🔒 Chiffré",
+  encryptChat: "Chiffrer cette discussion",
+  encryptChatHint:
+    "Les serveurs ne pourront ni la lire ni y chercher. Ses clés sont dans ce navigateur, et une déconnexion les supprime.",
+  encryptedMessage: "Message chiffré",
+  notEncrypted: "Non chiffré",
+  reactionsNotEncrypted: "Les réactions ne sont pas chiffrées.",
+  messageDecrypting: "Ce message est chiffré. Préparation du déchiffrement…",
+  messageLacksKey:
+    "Ce message ne peut pas être déchiffré : cet appareil n’en a pas la clé. Elle peut encore arriver. Si le message précède votre connexion, importez votre fichier de clés.",
+  messageUndecryptable:
+    "Ce message ne peut pas être déchiffré : il est endommagé ou falsifié. Demandez à son auteur de le renvoyer.",
+  editUndecryptable: "Ce texte est périmé. Sa dernière modification ne peut pas être déchiffrée.",
+  fileUndecryptable: "Ce fichier ne peut pas être déchiffré. Demandez à son auteur de le renvoyer.",
+  fileNotEncrypted: "Ce fichier a été téléversé avant le chiffrement du salon. Joignez-le de nouveau.",
+  noRecipientKeys:
+    "Personne d’autre ne peut encore le déchiffrer. L’autre personne doit ouvrir Weft, et ses clés doivent parvenir à votre serveur. Cette page l’enverra alors, si elle est ouverte.",
+  keysUnreachable:
+    "Le serveur de {user} est injoignable, et le vôtre n’a aucune de ses clés. Réessayez au retour de la liaison.",
+  encryptionFailed:
+    "Le chiffrement ne fonctionne pas dans ce navigateur pour le moment. Libérez de l’espace, quittez la navigation privée ou mettez le navigateur à jour.",
+  keysLost:
+    "Ce navigateur a supprimé vos clés de chiffrement. Reconnectez-vous ; vos messages non envoyés sont conservés.",
+  confirmKeyDeletion: "Se déconnecter et supprimer vos clés de chiffrement ?",
+  logoutDeletesKeys:
+    "Vous ne pourrez plus lire vos messages chiffrés à la prochaine connexion, sauf si vous exportez d’abord un fichier sous « Clés de chiffrement ».",
+  encryptionKeys: "Clés de chiffrement",
+  keysAreHere:
+    "Les clés de vos messages chiffrés ne sont que dans ce navigateur. Exportez-les pour lire les messages reçus jusqu’ici après une déconnexion ou sur un autre appareil.",
+  noKeysHere:
+    "Ce navigateur n’a pas encore de clés. Avec des clés, on peut commencer une discussion chiffrée avec vous même si votre serveur est injoignable. Le téléchargement fait 2 Mo.",
+  createKeys: "Créer des clés",
+  exportKeys: "Exporter les clés",
+  importKeys: "Importer les clés",
+  newPassphrase: "Nouvelle phrase secrète, 12 caractères au moins",
+  keyFile: "Fichier de clés",
+  filePassphrase: "Phrase secrète du fichier",
+  keysImported: "Clés importées : {number}",
+  wrongKeyFile: "La phrase secrète est incorrecte, ou ce n’est pas un fichier de clés.",
 };

@@ -1,4 +1,5 @@
 import { changePassword, fetchDisplayName, logOut, setDisplayName } from "../model/account.js";
+import { hasAnyKeyStore } from "../model/key-store.js";
 import { listValues } from "../model/storage.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
@@ -63,6 +64,12 @@ function DisplayNameForm() {
 function confirmLogout() {
   const hasDraft = listValues("draft").length > 0 || [...store.rooms.values()].some((room) => room.draftText);
   const hasUnsentMessage = store.uploads.items.length > 0 || store.outbox.messages.some(({ eventId }) => !eventId);
-  if (!hasDraft && !hasUnsentMessage && !store.recording) return logOut();
-  return showConfirmation({ question: getText("confirmLogout"), label: "logOut", action: logOut });
+  const losesText = hasDraft || hasUnsentMessage || store.recording;
+  if (!losesText && !hasAnyKeyStore()) return logOut();
+  return showConfirmation({
+    question: getText(losesText ? "confirmLogout" : "confirmKeyDeletion"),
+    warning: hasAnyKeyStore() ? getText("logoutDeletesKeys") : undefined,
+    label: "logOut",
+    action: logOut,
+  });
 }

@@ -6,6 +6,7 @@ import { AccountSettings } from "./account.js";
 import { AlertSettings } from "./alerts.js";
 import { Disclosure, LanguageSelector } from "./controls.js";
 import { renderOpenDialog } from "./dialog.js";
+import { KeySettings } from "./keys.js";
 import { Fragment, h } from "./preact.js";
 import { RoomView } from "./room.js";
 import { CreateRoomForm, DirectMessageForm, RoomFinder } from "./room-forms.js";
@@ -38,6 +39,7 @@ export function Application() {
         h(Disclosure, { label: "messagePerson" }, h(DirectMessageForm, null)),
         h(Disclosure, { label: "createRoom" }, h(CreateRoomForm, null)),
         h(Disclosure, { label: "alerts" }, h(AlertSettings, null)),
+        h(Disclosure, { label: "encryptionKeys" }, h(KeySettings, null)),
         h(Disclosure, { label: "account" }, h(AccountSettings, null)),
         h(LanguageSelector, null),
       ),

@@ -1,6 +1,7 @@
+/** @import { MediaSource } from "../model/downloads.js" */
 /** @import { MatrixEvent } from "../model/events.js" */
 /** @import { FileRequest } from "../model/file-requests.js" */
-import { fetchThumbnail, toMediaUri } from "../model/downloads.js";
+import { fetchThumbnail, findPreviewSource } from "../model/downloads.js";
 import { toText } from "../model/events.js";
 import { store } from "../model/store.js";
 import { formatByteCount, formatDuration, getText } from "../text/translate.js";
@@ -9,9 +10,6 @@ import { renderFileError, renderProgress } from "./file-status.js";
 import { showPhoto } from "./photo.js";
 import { h, useEffect, useState } from "./preact.js";
 import { useVisibility } from "./visibility.js";
-
-/** An image without a thumbnail of its own crosses the servers' links whole, so a larger one gets no preview. */
-const MAX_PREVIEW_SOURCE_BYTES = 1_000_000;
 
 /** Invisible characters could make a name appear to have another extension. */
 const INVISIBLE_CHARACTERS = /\p{C}/gu;
@@ -23,16 +21,16 @@ const PLAYER_TAGS = new Map([
 ]);
 
 /**
- * Fetches the thumbnail of `uri` unless it is empty, and holds the result as a blob URL while the component is mounted.
- * @param {string} uri
+ * Fetches the thumbnail of `source`, if there is one, and holds the result as a blob URL while the component is mounted.
+ * @param {MediaSource | undefined} source
  */
-function useThumbnail(uri) {
+function useThumbnail(source) {
   const [state, setState] = useState(/** @type {{url?: string, isDelayed?: boolean, error?: unknown}} */ ({}));
   useEffect(() => {
-    if (!uri) return undefined;
+    if (!source) return undefined;
     const controller = new AbortController();
     let url = "";
-    fetchThumbnail(uri, controller.signal, () => setState({ isDelayed: true }))
+    fetchThumbnail(source, controller.signal, () => setState({ isDelayed: true }))
       .then((blob) => {
         controller.signal.throwIfAborted();
         url = URL.createObjectURL(blob);
@@ -44,7 +42,7 @@ function useThumbnail(uri) {
       URL.revokeObjectURL(url);
       setState({});
     };
-  }, [uri]);
+  }, [JSON.stringify(source)]);
   return state;
 }
 
@@ -55,13 +53,11 @@ export function getFileName(content) {
 
 /**
  * A message's file. Only a preview is fetched without a click.
- * @param {{eventId: string, content: MatrixEvent["content"], request: FileRequest | undefined}} props
+ * @param {{eventId: string, source: MediaSource, content: MatrixEvent["content"], request: FileRequest | undefined}} props
  */
-export function Attachment({ eventId, content, request }) {
-  const uri = toMediaUri(content.url);
-  const { size, duration, thumbnail_url: thumbnailUrl } = content.info ?? {};
-  const isSmallImage = content.msgtype === "m.image" && Number.isFinite(size) && size <= MAX_PREVIEW_SOURCE_BYTES;
-  const previewUri = toMediaUri(thumbnailUrl) || (isSmallImage ? uri : "");
+export function Attachment({ eventId, source, content, request }) {
+  const { size, duration } = content.info ?? {};
+  const previewSource = findPreviewSource(content);
   const name = getFileName(content).replace(INVISIBLE_CHARACTERS, "");
   const playerTag = PLAYER_TAGS.get(content.msgtype);
   // A voice note that arrived while its message was not on the screen does not start by itself.
@@ -69,13 +65,13 @@ export function Attachment({ eventId, content, request }) {
   const { url, isDelayed, error } = request ?? {};
   const startRequest = () => {
     setRequestedHere(true);
-    void store.fileRequests.startRequest(eventId, uri, playerTag ? undefined : name);
+    void store.fileRequests.startRequest(eventId, source, playerTag ? undefined : name);
   };
-  const openPhoto = content.msgtype === "m.image" ? () => showPhoto(eventId, uri, name) : undefined;
+  const openPhoto = content.msgtype === "m.image" ? () => showPhoto(eventId, source, name) : undefined;
   return h(
     "div",
     { class: "attachment" },
-    previewUri && h(Preview, { uri: previewUri, name, openPhoto }),
+    previewSource && h(Preview, { source: previewSource, name, openPhoto }),
     h("p", { class: "text", dir: "auto" }, content["org.matrix.msc3245.voice"] ? getText("voiceNote") : name),
     url && playerTag && h(playerTag, { src: url, controls: true, autoplay: isRequestedHere }),
     h(
@@ -98,11 +94,11 @@ export function Attachment({ eventId, content, request }) {
 
 /**
  * Has a fixed size, so that the image's arrival does not move the timeline.
- * @param {{uri: string, name: string, openPhoto: (() => void) | undefined}} props
+ * @param {{source: MediaSource, name: string, openPhoto: (() => void) | undefined}} props
  */
-function Preview({ uri, name, openPhoto }) {
+function Preview({ source, name, openPhoto }) {
   const { reference, isVisible } = useVisibility();
-  const { url, isDelayed, error } = useThumbnail(isVisible ? uri : "");
+  const { url, isDelayed, error } = useThumbnail(isVisible ? source : undefined);
   const placeholder = error ? h("span", { class: "detail" }, getText("noPreview")) : renderProgress(isDelayed);
   const image = h("img", { src: url, alt: name });
   const content = openPhoto ? h("button", { type: "button", class: "photo-button", onClick: openPhoto }, image) : image;

@@ -3,10 +3,10 @@
 import { cancelRelation } from "../model/draft-relation.js";
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
-import { Form, SymbolButton } from "./controls.js";
+import { ErrorText, Form, SymbolButton } from "./controls.js";
 import { LocationButton } from "./location.js";
 import { h, useLayoutEffect, useRef } from "./preact.js";
-import { Quotation } from "./quotation.js";
+import { findPlainTarget, Quotation } from "./quotation.js";
 import { AttachButton, RecordButton } from "./upload.js";
 
 /** An on-screen keyboard has no Shift+Enter, so there Enter inserts a line break and only the button sends. */
@@ -33,18 +33,14 @@ export function Composer({ room }) {
     event.preventDefault();
     input.current?.form?.requestSubmit();
   };
-  if (room.state.isEncrypted())
-    return h(
-      "div",
-      { id: "encrypted-room", class: "banner warning stack" },
-      h("p", null, getText("roomEncrypted")),
-      room.hasDraft() && h("p", null, getText("yourDraft", { text: room.getUnsentText() })),
-    );
+  const label = getText(room.isEncrypted() ? "encryptedMessage" : "message");
+  const keyError = room.isEncrypted() ? store.keyExchange.task.error : undefined;
   if (store.recording?.roomId === room.id) return null;
   return h(
     "div",
     { id: "composer" },
     room.state.isOwnUserSealed() && h("p", { class: "banner error", role: "alert" }, getText("youAreSealed")),
+    keyError?.status !== 0 && h(ErrorText, { error: keyError }),
     relation && renderRelation(room, relation),
     h(
       Form,
@@ -55,7 +51,7 @@ export function Composer({ room }) {
         id: "draft",
         dir: room.draftText ? "auto" : undefined,
         rows: 1,
-        "aria-label": getText("message"),
+        "aria-label": label,
         placeholder: getText("message"),
         value: room.draftText,
         onInput: () => room.setDraft(input.current?.value ?? ""),
@@ -71,7 +67,7 @@ export function Composer({ room }) {
  * @param {DraftRelation} relation
  */
 function renderRelation(room, { eventId, edit }) {
-  const target = room.targets.findTarget(eventId);
+  const target = findPlainTarget(room, eventId);
   const displayName = target ? room.getDisplayName(target.sender) : "";
   return h(
     "div",

@@ -10,7 +10,7 @@ export function LatePanel({ room }) {
   const { late } = room;
   const { page, pageTokens } = late;
   const nextToken = page?.nextToken;
-  const hasFailed = store.sync.failure || late.listTask.hasFailed;
+  const hasFailed = store.sync.failure || late.listTask.error;
   const hintKey = page?.events.length === 0 ? "nothingLate" : "latestFirst";
   return h(
     "section",

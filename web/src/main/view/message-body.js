@@ -1,7 +1,7 @@
 /** @import { MatrixEvent } from "../model/events.js" */
 /** @import { FileRequest } from "../model/file-requests.js" */
-import { toMediaUri } from "../model/downloads.js";
-import { ENCRYPTED_TYPE, isRedacted, toText } from "../model/events.js";
+import { findFileSource } from "../model/downloads.js";
+import { isRedacted, REACTION_TYPE, toText } from "../model/events.js";
 import { createWordFilter } from "../model/folding.js";
 import { findLatestEdit, getCurrentContent, isEdit } from "../model/relations.js";
 import { getText } from "../text/translate.js";
@@ -22,6 +22,12 @@ const GEO_ACCURACY = /;u=(\d{1,8}(?:\.\d+)?)(?=$|;)/i;
 const BODY_TYPES = ["m.room.message", "m.sticker"];
 /** Clients ignore the further answers of a poll. */
 const MAX_ANSWER_COUNT = 20;
+const PLACEHOLDER_KEYS = /** @type {const} */ ({
+  pending: "messageDecrypting",
+  missingKey: "messageLacksKey",
+  invalid: "messageUndecryptable",
+  decrypted: "messageUnsupported",
+});
 
 /**
  * The content of a message. This module alone depends on the message's type.
@@ -29,18 +35,18 @@ const MAX_ANSWER_COUNT = 20;
  */
 export function MessageBody({ event, fileRequest, searchTerm }) {
   const content = getCurrentContent(event);
-  const hasFile = BODY_TYPES.includes(event.type) && toMediaUri(content.url);
+  const source = BODY_TYPES.includes(event.type) && findFileSource(content);
   const [geoUri, latitude, longitude] =
     (content.msgtype === "m.location" && GEO_URI.exec(toText(content.geo_uri))) || [];
   const coordinates = geoUri ? `${latitude}, ${longitude}` : "";
   const accuracyMeters = Number(geoUri && GEO_ACCURACY.exec(content.geo_uri)?.[1]);
   const body = getPlainText(event);
   const text = geoUri && `\n${body}`.endsWith(`\n${coordinates}`) ? body.slice(0, -coordinates.length).trim() : body;
-  if (!text && !hasFile && !geoUri) return h("p", { class: "removed" }, summarizeEvent(event));
+  if (!text && !source && !geoUri) return h("p", { class: "removed" }, summarizeEvent(event));
   const answers = findPoll(event)?.answers;
   return [
-    hasFile && h(Attachment, { eventId: event.event_id, content, request: fileRequest }),
-    text && !(hasFile && text === getFileName(content)) && h(LinkedText, { text, searchTerm }),
+    source && h(Attachment, { eventId: event.event_id, source, content, request: fileRequest }),
+    text && !(source && text === getFileName(content)) && h(LinkedText, { text, searchTerm }),
     geoUri && h("a", { class: "location", href: geoUri, dir: "ltr" }, coordinates),
     accuracyMeters > 0 && h("p", { class: "detail" }, getText("accuracy", { count: Math.ceil(accuracyMeters) })),
     Array.isArray(answers) && [
@@ -52,6 +58,7 @@ export function MessageBody({ event, fileRequest, searchTerm }) {
       h("p", { class: "removed" }, getText("pollUnsupported")),
     ],
     (findLatestEdit(event) || isEdit(event)) && h("p", { class: "edited detail" }, getText("edited")),
+    event.hasUnreadableEdit && h("p", { class: "note warning" }, getText("editUndecryptable")),
   ];
 }
 
@@ -60,13 +67,15 @@ export function MessageBody({ event, fileRequest, searchTerm }) {
  * @param {MatrixEvent} event
  */
 export function summarizeEvent(event) {
-  const placeholderKey = event.type === ENCRYPTED_TYPE ? "messageEncrypted" : "messageUnsupported";
+  const placeholderKey = PLACEHOLDER_KEYS[event.decryptionState ?? "decrypted"];
   return getPlainText(event) || getText(isRedacted(event) ? "messageRemoved" : placeholderKey);
 }
 
 /** @param {MatrixEvent} event */
 function getPlainText(event) {
   if (event.type.endsWith(".poll.end") && !isRedacted(event)) return getText("pollEnded");
+  // Some clients encrypt a reaction, which then has a row like any encrypted event.
+  if (event.type === REACTION_TYPE) return toText(event.content["m.relates_to"]?.key);
   return BODY_TYPES.includes(event.type)
     ? toText(getCurrentContent(event).body)
     : getPollText(findPoll(event)?.question);

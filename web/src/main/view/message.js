@@ -5,7 +5,7 @@
 /** @import { Room } from "../model/room.js" */
 import { redactEvent } from "../model/actions.js";
 import { ApiError } from "../model/api.js";
-import { toMediaUri } from "../model/downloads.js";
+import { findFileSource } from "../model/downloads.js";
 import { isEditable, startEdit, startReply } from "../model/draft-relation.js";
 import { isRedacted } from "../model/events.js";
 import { getTargetId, isEdit, isValidEdit } from "../model/relations.js";
@@ -17,7 +17,7 @@ import { Button, ErrorText, UserName } from "./controls.js";
 import { showConfirmation } from "./dialog.js";
 import { LinkedText, MessageBody } from "./message-body.js";
 import { h, memoizeComponent } from "./preact.js";
-import { Quotation } from "./quotation.js";
+import { findPlainTarget, Quotation } from "./quotation.js";
 import { ReactionBar, showReactionDialog } from "./reactions.js";
 import { renderReaderButton } from "./readers.js";
 import { getRoomTitle } from "./room-list.js";
@@ -36,7 +36,7 @@ import { getRoomTitle } from "./room-list.js";
  * @property {FileRequest | undefined} fileRequest
  * @property {ReactionList | undefined} reactions
  *
- * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
+ * @typedef {Delivery & References & {room: Room, event: MatrixEvent, displayName: string, canRedact: boolean, canSend: boolean, isUnencrypted: boolean, isMarked: boolean, dayOfMonth: number}} MessageProps
  */
 
 const MemoizedMessage = memoizeComponent(Message);
@@ -44,11 +44,12 @@ const MemoizedMessage = memoizeComponent(Message);
 /**
  * Passes all that the row shows as properties, because it renders again only when one of them changes.
  * @param {Room} room
- * @param {MatrixEvent} event
+ * @param {MatrixEvent} storedEvent
  * @param {Delivery} delivery
  */
-export function renderMessage(room, event, delivery) {
-  const target = room.targets.findTarget(getTargetId(event));
+export function renderMessage(room, storedEvent, delivery) {
+  const event = store.decryption.getPlainEvent(room.id, storedEvent);
+  const target = findPlainTarget(room, getTargetId(event));
   return h(MemoizedMessage, {
     key: event.event_id,
     room,
@@ -58,7 +59,8 @@ export function renderMessage(room, event, delivery) {
     targetName: target ? room.getDisplayName(target.sender) : "",
     fileRequest: store.fileRequests.requestsByEventId.get(event.event_id),
     canRedact: room.section === "join" && (event.sender === ownUserId || room.state.hasPower(ownUserId, "redact")),
-    canSend: room.section === "join" && !getSuccessorId(room) && !room.state.isEncrypted(),
+    canSend: room.section === "join" && !getSuccessorId(room),
+    isUnencrypted: room.isEncrypted() && !event.decryptionState,
     reactions: room.reactions.listsByTargetId.get(event.event_id),
     isMarked: event.event_id === store.markedEventId,
     dayOfMonth: new Date().getDate(),
@@ -95,12 +97,13 @@ function Message(props) {
         : null,
       event.unsigned?.["org.dunmore.weft.concurrent_with_ban"] && renderLabel("error", getText("concurrentWithBan")),
       !isRedacted(event) && [
+        props.isUnencrypted && renderLabel("warning", getText("notEncrypted")),
         renderHolders(event, props),
         props.readerCount ? renderReaderButton(room, event, props.readerCount) : null,
         h(
           "div",
           { class: "message-actions" },
-          canSend && !isEdit(event) && renderResponseButtons(room, event),
+          canSend && !isEdit(event) && renderResponseButtons(room, event, props.isUnencrypted),
           canRedact && h(Button, { label: "remove", action: () => confirmRedaction(room, event) }),
         ),
       ],
@@ -111,8 +114,9 @@ function Message(props) {
 /**
  * @param {Room} room
  * @param {MatrixEvent} event
+ * @param {boolean} isUnencrypted whether only its room is encrypted; an encrypted edit cannot replace such an event
  */
-function renderResponseButtons(room, event) {
+function renderResponseButtons(room, event, isUnencrypted) {
   /** @param {typeof startReply} startDraft */
   const createAction = (startDraft) => () => {
     startDraft(room, event);
@@ -126,7 +130,7 @@ function renderResponseButtons(room, event) {
   return [
     h(Button, { label: "reply", action: createAction(startReply) }),
     h(Button, { label: "react", action: showReactions }),
-    isEditable(event) && h(Button, { label: "edit", action: createAction(startEdit) }),
+    isEditable(event) && !isUnencrypted && h(Button, { label: "edit", action: createAction(startEdit) }),
   ];
 }
 
@@ -136,7 +140,7 @@ function renderResponseButtons(room, event) {
  */
 export function renderOutgoingMessage(room, message) {
   const { transactionId, text, failure, isRefused, isHidden, eventId, relation, reactionTargetId } = message;
-  const target = room.targets.findTarget(reactionTargetId ?? relation?.eventId ?? "");
+  const target = findPlainTarget(room, reactionTargetId ?? relation?.eventId ?? "");
   const isText = !message.attachment && !reactionTargetId;
   const removeMessage = () => store.outbox.removeMessage(message);
   const editMessage = () => {
@@ -162,11 +166,7 @@ export function renderOutgoingMessage(room, message) {
       "footer",
       { class: "detail" },
       renderSendState(room, message),
-      isRefused &&
-        isText &&
-        room.section === "join" &&
-        !room.state.isEncrypted() &&
-        h(Button, { label: "edit", action: editMessage }),
+      isRefused && isText && room.section === "join" && h(Button, { label: "edit", action: editMessage }),
       (isFinal || !eventId) && h(Button, { label: isFinal ? "discard" : "cancel", action: removeMessage }),
     ),
   );
@@ -190,7 +190,7 @@ function renderSendState(room, { failure, isRefused, isHidden, eventId }) {
 function renderHolders(event, { holderCount, isLowerBound, serverCount: count = 1 }) {
   if (holderCount === undefined) return null;
   if (count === 1) return h("span", null, getText("saved"));
-  if (toMediaUri(event.content.url)) {
+  if (findFileSource(event.content)) {
     const text = getText("fileAnnounced", { holders: holderCount, count });
     return holderCount < count ? renderLabel("warning", text) : h("span", null, text);
   }

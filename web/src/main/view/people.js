@@ -59,7 +59,7 @@ export function PeoplePanel({ room }) {
       ),
     h(Field, { label: "findPerson", name: "search", type: "search", onInput: handleSearch }),
     renderList("people-list", "people", matchingIds, (userId) => renderPerson(room, userId)),
-    store.sync.failure || room.membersTask.hasFailed
+    store.sync.failure || room.membersTask.error
       ? h("p", { class: "note warning" }, getText("listMayBeIncomplete"))
       : !room.membersTask.isCurrent() && h("p", { class: "detail" }, getText("loading")),
     renderList("server-list", "servers", matchingServers, (name) => renderServer(room, name)),

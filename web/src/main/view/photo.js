@@ -1,3 +1,4 @@
+/** @import { MediaSource } from "../model/downloads.js" */
 import { store } from "../model/store.js";
 import { getText } from "../text/translate.js";
 import { Button } from "./controls.js";
@@ -8,12 +9,12 @@ import { Fragment, h, useLayoutEffect, useState } from "./preact.js";
 /**
  * Fetches the photo of a message, and shows it on the whole screen.
  * @param {string} eventId
- * @param {string} uri
+ * @param {MediaSource} source
  * @param {string} name
  */
-export function showPhoto(eventId, uri, name) {
+export function showPhoto(eventId, source, name) {
   const request = store.fileRequests.requestsByEventId.get(eventId);
-  if (!request || request.error) void store.fileRequests.startRequest(eventId, uri, undefined);
+  if (!request || request.error) void store.fileRequests.startRequest(eventId, source, undefined);
   showDialog({
     closeLabel: "close",
     className: "photo",

@@ -89,6 +89,7 @@ function ReactionPicker({ room, targetId, closeDialog }) {
     "div",
     { class: "stack" },
     h("h3", { id: "question" }, getText("react")),
+    room.isEncrypted() && h("p", { class: "note warning" }, getText("reactionsNotEncrypted")),
     h(
       "div",
       { class: "reaction-picker" },

@@ -41,6 +41,7 @@ export function RoomHeading({ room, title }) {
     h(
       "span",
       { class: "actions" },
+      room.isEncrypted() && h("span", { class: "detail" }, getText("roomEncrypted")),
       unreachable > 0 && h("span", { class: "label warning" }, getText("splitBadge", { unreachable, count })),
       lateCount && h("span", { class: "label warning" }, getText("lateBadge", { count: lateCount })),
     ),

@@ -25,8 +25,18 @@ export function CreateRoomForm() {
 export function DirectMessageForm() {
   return h(
     Form,
-    { label: "startChat", action: async ({ user }) => openDirectRoom(await resolveUserId(user)) },
+    {
+      label: "startChat",
+      action: async ({ user, encrypted }) => openDirectRoom(await resolveUserId(user), Boolean(encrypted)),
+    },
     h(UserField, { label: "person" }),
+    h(
+      "label",
+      { class: "checkbox" },
+      h("input", { type: "checkbox", name: "encrypted", "aria-describedby": "encryption-hint" }),
+      getText("encryptChat"),
+    ),
+    h("p", { id: "encryption-hint", class: "detail" }, getText("encryptChatHint")),
   );
 }
 

@@ -53,6 +53,7 @@ export function RoomView({ room }) {
         "div",
         null,
         h("h2", { id: "room-name", dir: "auto" }, getRoomTitle(room)),
+        room.isEncrypted() && h("p", { id: "encrypted-room", class: "detail" }, getText("roomEncrypted")),
         h("p", { id: "room-topic", class: "detail", dir: "auto" }, toText(room.state.getContent("m.room.topic").topic)),
       ),
     ),

@@ -76,7 +76,7 @@ function renderResult(search, result) {
           h(UserName, { userId: event.sender, displayName: room?.getDisplayName(event.sender) ?? "" }),
         ),
         h(MessageBody, {
-          event,
+          event: store.decryption.getPlainEvent(result.roomId, event),
           searchTerm: search.term,
           fileRequest: store.fileRequests.requestsByEventId.get(event.event_id),
         }),

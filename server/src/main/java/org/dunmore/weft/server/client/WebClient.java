@@ -26,13 +26,13 @@ final class WebClient {
     private static final String PATH_PREFIX = "/_weft/web/";
     private static final String PREACT_DIRECTORY = "/META-INF/resources/webjars/preact/10.26.4/";
     private static final Pattern MODULE_IMPORT = Pattern.compile(" from \"(\\.[^\"]+)\";");
-    private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; "
-            + "connect-src 'self'; img-src data: blob:; media-src blob:; "
+    private static final String CONTENT_SECURITY_POLICY = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; "
+            + "style-src 'self'; connect-src 'self'; img-src data: blob:; media-src blob:; "
             + "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
             + "require-trusted-types-for 'script'; trusted-types notification-worker";
 
     /** Also applies to the page, which compares its version with the server's at each start. */
-    private static final String CACHE_POLICY = "private, max-age=31536000, immutable";
+    static final String CACHE_POLICY = "private, max-age=31536000, immutable";
 
     private final Map<String, String> textsByPath = new TreeMap<>();
     private final String version;
@@ -57,6 +57,7 @@ final class WebClient {
     }
 
     static void addRoutes(Router router) {
+        CryptoLibraryFiles.addRoutes(router);
         router.addRoute(
                 "GET",
                 "/",

@@ -1,8 +1,10 @@
 package org.dunmore.weft.server.http;
 
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The compression of a response body. A body is a sequence of parts, which several responses can share. */
 public enum ContentCoding {
@@ -26,6 +28,14 @@ public enum ContentCoding {
             selected = GZIP.isAcceptedBy(coding) ? GZIP : selected;
         }
         return selected;
+    }
+
+    /** Returns whether the value of an {@code Accept-Encoding} header names this coding with a non-zero weight. */
+    public boolean isAcceptedByHeader(@Nullable String acceptEncoding) {
+        return acceptEncoding != null
+                && Arrays.stream(acceptEncoding.split(",", -1))
+                        .map(String::strip)
+                        .anyMatch(this::isAcceptedBy);
     }
 
     /** Returns the value for the {@code Content-Encoding} header. */

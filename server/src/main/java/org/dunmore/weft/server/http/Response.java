@@ -46,7 +46,7 @@ public record Response(
         return new Response(newStatus, contentType, headers, body, coding, chunks);
     }
 
-    /** Declares that the body already has {@code newCoding}, which must be {@link Request#getResponseCoding}. */
+    /** Declares that the body already has {@code newCoding}, which must be {@link Request#getResponseCoding} or, for chunks, another accepted one. */
     public Response withCoding(ContentCoding newCoding) {
         return new Response(status, contentType, headers, body, newCoding, chunks);
     }

@@ -21,6 +21,7 @@ import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
+import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -80,13 +81,13 @@ public final class MediaApi implements AutoCloseable {
         return archiver.getUnarchivedCount();
     }
 
-    public void addRoutes(SessionRouter routes) {
+    public void addRoutes(SessionRouter routes, EncryptedUploads encryptedUploads) {
         Router router = routes.getRouter();
         router.addAlias(LEGACY_PREFIX, "r0");
         router.addStreamingRoute(LEGACY_PREFIX + "/upload", request -> {
             Session session = routes.authenticateRequest(request);
             routes.admitWrite(session);
-            return uploads.openUpload(request, session.userId());
+            return uploads.openUpload(request, session, encryptedUploads);
         });
         for (String prefix : List.of(PREFIX, LEGACY_PREFIX)) {
             router.addRoute("GET", prefix + "/config", request -> {

@@ -17,8 +17,10 @@ import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.federation.media.MediaManifest;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.http.BodySink;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -55,13 +57,15 @@ final class Uploads {
     }
 
     /** Throws {@link MatrixException} if the head of {@code request} already exceeds a limit. */
-    BodySink openUpload(Request request, String userId) {
+    BodySink openUpload(Request request, Session session, EncryptedUploads encryptedUploads) {
+        String userId = session.userId();
         if (uploadCountsByUser.getOrDefault(userId, 0) >= MAX_CONCURRENT_UPLOADS_PER_USER) {
             throw MatrixException.createLimitExceededError(
                     "the user has " + MAX_CONCURRENT_UPLOADS_PER_USER + " unfinished uploads", BUSY_RETRY_MILLIS);
         }
         Upload upload = new Upload(
-                userId,
+                session,
+                encryptedUploads,
                 JsonFields.requireMaxBytes(
                         "Content-Type",
                         requireNonNullElse(request.findHeader("content-type"), ""),
@@ -76,6 +80,8 @@ final class Uploads {
     }
 
     private final class Upload implements BodySink {
+        private final Session session;
+        private final EncryptedUploads encryptedUploads;
         private final String userId;
         private final String contentType;
         private final String fileName;
@@ -87,8 +93,10 @@ final class Uploads {
         /** Belongs to the worker's thread. */
         private boolean lacksSpace;
 
-        Upload(String userId, String contentType, String fileName) {
-            this.userId = userId;
+        Upload(Session session, EncryptedUploads encryptedUploads, String contentType, String fileName) {
+            this.session = session;
+            this.encryptedUploads = encryptedUploads;
+            userId = session.userId();
             this.contentType = contentType;
             this.fileName = fileName;
         }
@@ -116,7 +124,9 @@ final class Uploads {
                         recentUploadIds.add(id);
                         ledger.addEntry(new UploadLedger.Entry(
                                 id, userId, reservedBytes, context.time().getWallMillis(), 0));
-                        return Response.fromJson(Map.of("content_uri", "mxc://" + context.serverName() + "/" + id));
+                        String uri = "mxc://" + context.serverName() + "/" + id;
+                        encryptedUploads.recordUpload(session, contentType, fileName, uri);
+                        return Response.fromJson(Map.of("content_uri", uri));
                     });
         }
 

@@ -50,6 +50,7 @@ class CapabilityTest {
     void webClientServesNoOtherResource() {
         for (String name : List.of("missing.js", "..%2Fsimplelogger.properties", "..%2Fweb%2Fmain.js")) {
             amal.get("/_weft/web/version/" + name).assertError(404, "M_NOT_FOUND");
+            amal.get("/_weft/crypto/1.2.3/" + name).assertError(404, "M_NOT_FOUND");
             amal.get("/_weft/web/version/%2E%2E/" + name).assertError(404, "M_NOT_FOUND");
         }
     }

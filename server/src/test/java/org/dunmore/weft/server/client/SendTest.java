@@ -39,6 +39,21 @@ class SendTest {
     }
 
     @Test
+    void conditionalSendIsRefusedInAnEncryptedRoomUnlessItIsARepetition() {
+        String privatePath = "/rooms/" + amal.createRoom("{}");
+        String pathTemplate = privatePath + "/send/m.room.message/%d?org.dunmore.weft.unless_encrypted=true";
+        String eventId = amal.put(pathTemplate.formatted(1), "{'body':'one'}").getString("event_id");
+
+        amal.put(privatePath + "/state/m.room.encryption", "{'algorithm':'m.megolm.v1.aes-sha2'}")
+                .assertOk();
+
+        assertThat(amal.put(pathTemplate.formatted(1), "{'body':'one'}").getString("event_id"))
+                .isEqualTo(eventId);
+        amal.put(pathTemplate.formatted(2), "{'body':'two'}").assertError(400, "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM");
+        bo.put(pathTemplate.formatted(3), "{'body':'three'}").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
     void refusesNestedThreadsAndRepeatedAnnotations() {
         String rootId = amal.sendText(roomId, "root").getString("event_id");
         String template = "{'m.relates_to':{'rel_type':'%s','event_id':'%s','key':'%s'}}";

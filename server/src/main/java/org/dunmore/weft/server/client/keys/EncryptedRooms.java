@@ -24,7 +24,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 
 /** The encrypted rooms and their members, which are the joined and the invited users. It follows state changes on demand. */
-final class EncryptedRooms {
+public final class EncryptedRooms {
 
     /** A room whose state has once been larger is searched at each query, because a member can invite invented users. */
     private static final int MAX_INDEXED_STATE_SIZE = 4096;
@@ -93,7 +93,7 @@ final class EncryptedRooms {
         });
     }
 
-    static boolean isEncrypted(RoomState state) {
+    public static boolean isEncrypted(RoomState state) {
         return state.get(EventTypes.ENCRYPTION, "") != null;
     }
 

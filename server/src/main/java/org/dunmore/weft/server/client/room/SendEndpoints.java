@@ -19,6 +19,8 @@ import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.keys.EncryptedRooms;
+import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.client.keys.KeyCitations;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.http.MatrixException;
@@ -28,6 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Sending of messages, redactions and state events. */
 public final class SendEndpoints {
+    /** A client whose sync lags behind a room's encryption would otherwise send plaintext to it. */
+    private static final String UNLESS_ENCRYPTED_PARAMETER = "org.dunmore.weft.unless_encrypted";
+
     private final SessionRouter routes;
     private final RoomAccess rooms;
     private final Transactions transactions;
@@ -35,6 +40,7 @@ public final class SendEndpoints {
     private final Aliases aliases;
     private final LevelEdits levelEdits;
     private final KeyCitations keyCitations;
+    private final EncryptedUploads encryptedUploads;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -45,6 +51,7 @@ public final class SendEndpoints {
             Aliases aliases,
             LevelEdits levelEdits,
             KeyCitations keyCitations,
+            EncryptedUploads encryptedUploads,
             Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
@@ -53,6 +60,7 @@ public final class SendEndpoints {
         this.aliases = aliases;
         this.levelEdits = levelEdits;
         this.keyCitations = keyCitations;
+        this.encryptedUploads = encryptedUploads;
         this.views = views;
     }
 
@@ -93,16 +101,29 @@ public final class SendEndpoints {
             }
             StoredEvent event = transactions.runTransaction(room, transaction, request.getBody(), () -> {
                 routes.admitWrite(session);
+                if (request.getQueryBoolean(UNLESS_ENCRYPTED_PARAMETER)) {
+                    requireUnencryptedRoom(rooms.getJoinedRoom(room.getId(), session.userId()));
+                }
                 JsonFields content = contentParser.get();
                 if (type.equals(EventTypes.REDACTION)) {
                     requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
                 }
                 RelationRules.validateRelation(views.apply(room), session.userId(), type, content.object());
+                encryptedUploads.addCitations(session, type, content.object());
                 keyCitations.addCitations(room, session.userId(), type, content.object());
                 return rooms.authorEvent(room, session.userId(), type, null, content.object());
             });
             return createResponse(event);
         });
+    }
+
+    private static void requireUnencryptedRoom(Room room) {
+        if (EncryptedRooms.isEncrypted(room.getCurrentState())) {
+            throw new MatrixException(
+                    400,
+                    "ORG.DUNMORE.WEFT_ENCRYPTED_ROOM",
+                    UNLESS_ENCRYPTED_PARAMETER + " is true, and the room is encrypted");
+        }
     }
 
     /** The authorization rules accept any redaction, and other servers trust this one for its own users' events. */

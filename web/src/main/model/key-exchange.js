@@ -1,0 +1,252 @@
+/** @import { KeysClaimRequest, OlmMachine, OutgoingRequest, ToDeviceRequest } from "@matrix-org/matrix-sdk-crypto-wasm" */
+/** @import { CryptoLibrary } from "./crypto-library.js" */
+/** @import { MatrixEvent } from "./events.js" */
+/** @import { Room } from "./room.js" */
+import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
+import { ENCRYPTION_TYPE, toText } from "./events.js";
+import { advanceKeyRevision, ENCRYPTION_FAILED_CODE, hasKeyStore, runWithKeys } from "./key-store.js";
+import { listValues, ownUserId, writeValue } from "./storage.js";
+import { Task } from "./task.js";
+
+/** The error code with which the page delays a message that no other member could ever decrypt. */
+export const NO_RECIPIENT_CODE = "ORG.DUNMORE.WEFT_NO_RECIPIENT_KEYS";
+/** Each check asks the recipients' servers. A change of their devices in the sync ends the delay. */
+const RECIPIENT_CHECK_INTERVAL_MILLIS = 30_000;
+const NO_RECIPIENT_BODY = { errcode: NO_RECIPIENT_CODE, retry_after_ms: RECIPIENT_CHECK_INTERVAL_MILLIS };
+
+/**
+ * @typedef {object} InboxEntry the part of a sync response that the key store needs
+ * @property {string} id
+ * @property {MatrixEvent[]} events to-device events
+ * @property {string[]} changedUserIds
+ * @property {Record<string, number>} keyCounts of the one-time keys that the server has
+ * @property {string[] | undefined} fallbackKeyTypes
+ */
+
+/** Publishes this device's keys, receives room keys, and shares this device's room keys before it encrypts with them. */
+export class KeyExchange {
+  task = new Task();
+  /** @type {Promise<unknown>} The library permits one exchange of requests at a time. */
+  #lastExchange = Promise.resolve();
+  /** @type {Set<string>} the rooms for which the sync has reported each change of a member's devices since a query */
+  #queriedRoomIds = new Set();
+  #keyCountsJson = "";
+
+  /**
+   * Stores the keys in a sync response, because the next request deletes them on the server. Throws ApiError if the
+   * device is full; the sync is then repeated.
+   * @param {Record<string, any>} response
+   * @param {boolean} isInitial
+   */
+  saveSync(response, isInitial) {
+    if (isInitial) this.#queriedRoomIds.clear();
+    if (!hasKeyStore()) return;
+    /** @type {InboxEntry} */
+    const entry = {
+      id: createTransactionId(),
+      events: response.to_device?.events ?? [],
+      changedUserIds: response.device_lists?.changed ?? [],
+      keyCounts: response.device_one_time_keys_count ?? {},
+      fallbackKeyTypes: response.device_unused_fallback_key_types,
+    };
+    const keyCountsJson = JSON.stringify([entry.keyCounts, entry.fallbackKeyTypes]);
+    if (entry.events.length + entry.changedUserIds.length === 0 && keyCountsJson === this.#keyCountsJson) return;
+    try {
+      writeValue("inbox", entry.id, entry);
+    } catch (error) {
+      throw new ApiError(500, { errcode: ENCRYPTION_FAILED_CODE, error: String(error) });
+    } finally {
+      this.task.isStale = true;
+    }
+    this.#keyCountsJson = keyCountsJson;
+  }
+
+  startRequests() {
+    this.task.startIfStale(() => this.updateKeys());
+  }
+
+  /** Applies the stored sync responses, and publishes this device's keys. */
+  updateKeys() {
+    return this.#runExchange(async () => {});
+  }
+
+  /**
+   * Returns the content of an m.room.encrypted event, after the server has stored its room key for the members' devices.
+   * @param {Room} room
+   * @param {string} type
+   * @param {MatrixEvent["content"]} content
+   * @returns {Promise<MatrixEvent["content"]>}
+   */
+  encryptContent(room, type, content) {
+    return this.#runExchange(async (machine, library) => {
+      const userIds = await this.#loadRecipients(machine, library, room);
+      await claimKeys(machine, library, userIds);
+      const settings = createSettings(library, room);
+      const roomId = new library.RoomId(room.id);
+      for (const request of await machine.shareRoomKey(roomId, toUserIds(library, userIds), settings))
+        await sendRequest(machine, library, request);
+      this.#queriedRoomIds.add(room.id);
+      return JSON.parse(await machine.encryptRoomEvent(roomId, type, JSON.stringify(content)));
+    });
+  }
+
+  /**
+   * @template Result
+   * @param {(machine: OlmMachine, library: CryptoLibrary) => Promise<Result>} action
+   */
+  #runExchange(action) {
+    const exchange = this.#lastExchange.then(() =>
+      runWithKeys(async (machine, library) => {
+        await applyInbox(machine, library);
+        await sendPendingRequests(machine, library);
+        return action(machine, library);
+      }),
+    );
+    // After a loss of the connection, a retry can precede the sync that reports a new device.
+    this.#lastExchange = exchange.catch(() => this.#queriedRoomIds.clear());
+    return exchange;
+  }
+
+  /**
+   * Returns the users who may read a new message, and updates their devices. It asks the server, because the sync may lag.
+   * @param {OlmMachine} machine
+   * @param {CryptoLibrary} library
+   * @param {Room} room
+   */
+  async #loadRecipients(machine, library, room) {
+    /** @type {{chunk: MatrixEvent[]}} */
+    const { chunk } = await callApi("GET", encodePath`/rooms/${room.id}/members?not_membership=leave`);
+    const memberships = getHistoryVisibility(room) === "joined" ? ["join"] : ["join", "invite"];
+    const members = chunk.filter(({ content }) => memberships.includes(content.membership));
+    const userIds = members.map((event) => toText(event.state_key));
+    await machine.updateTrackedUsers(toUserIds(library, userIds));
+    await sendPendingRequests(machine, library);
+    // The sync need not report the devices of an invited user.
+    if (!this.#queriedRoomIds.has(room.id) || members.some(({ content }) => content.membership === "invite"))
+      await sendRequest(machine, library, machine.queryKeysForUsers(toUserIds(library, userIds)));
+    return userIds;
+  }
+}
+
+/**
+ * @param {OlmMachine} machine
+ * @param {CryptoLibrary} library
+ */
+async function applyInbox(machine, library) {
+  for (const entry of /** @type {InboxEntry[]} */ (listValues("inbox"))) {
+    await machine.receiveSyncChanges(
+      JSON.stringify(entry.events),
+      new library.DeviceLists(toUserIds(library, entry.changedUserIds)),
+      new Map(Object.entries(entry.keyCounts)),
+      entry.fallbackKeyTypes && new Set(entry.fallbackKeyTypes),
+    );
+    writeValue("inbox", entry.id, null);
+    if (entry.events.length > 0) advanceKeyRevision();
+  }
+}
+
+/**
+ * Starts the missing Olm sessions. Throws ApiError if there are other users, and none would get the room key.
+ * @param {OlmMachine} machine
+ * @param {CryptoLibrary} library
+ * @param {string[]} userIds
+ */
+async function claimKeys(machine, library, userIds) {
+  const request = await machine.getMissingSessions(toUserIds(library, userIds));
+  const requestedKeys = request ? JSON.parse(request.body).one_time_keys : {};
+  const response = request && (await fetchResponse(library, request));
+  const otherUserIds = toUserIds(
+    library,
+    userIds.filter((userId) => userId !== ownUserId),
+  );
+  let hasRecipient = otherUserIds.length === 0;
+  for (const userId of otherUserIds) {
+    const devices = await machine.getUserDevices(userId);
+    hasRecipient = devices
+      .keys()
+      .map(String)
+      .some((deviceId) => !requestedKeys[`${userId}`]?.[deviceId] || response.one_time_keys[`${userId}`]?.[deviceId]);
+    // The object keeps the store's database open.
+    devices.free();
+    if (hasRecipient) break;
+  }
+  // The library would skip a device with a failed claim for minutes, so it does not get this response.
+  if (!hasRecipient) throw new ApiError(503, NO_RECIPIENT_BODY);
+  if (request) await machine.markRequestAsSent(request.id, request.type, JSON.stringify(response));
+}
+
+/** @param {Room} room */
+function getHistoryVisibility(room) {
+  return room.state.getContent("m.room.history_visibility").history_visibility;
+}
+
+/**
+ * A room can shorten the life of a room key below the library's week and 100 messages.
+ * @param {CryptoLibrary} library
+ * @param {Room} room
+ */
+function createSettings({ EncryptionSettings, HistoryVisibility }, room) {
+  const settings = new EncryptionSettings();
+  const { rotation_period_ms: millis, rotation_period_msgs: count } = room.state.getContent(ENCRYPTION_TYPE);
+  if (Number.isSafeInteger(millis) && millis > 0 && millis * 1000 < settings.rotationPeriod)
+    settings.rotationPeriod = BigInt(millis * 1000);
+  if (Number.isSafeInteger(count) && count > 0 && count < settings.rotationPeriodMessages)
+    settings.rotationPeriodMessages = BigInt(count);
+  // This page never passes room keys to later members, and permits that to other clients only for a shared history.
+  if (getHistoryVisibility(room) !== "shared") settings.historyVisibility = HistoryVisibility.Joined;
+  return settings;
+}
+
+/**
+ * The library frees each UserId that it is given in an array. An ID that it cannot parse has no devices, and must not
+ * block the other users' keys.
+ * @param {CryptoLibrary} library
+ * @param {string[]} userIds
+ */
+function toUserIds(library, userIds) {
+  return userIds.flatMap((userId) => {
+    try {
+      return [new library.UserId(userId)];
+    } catch {
+      return [];
+    }
+  });
+}
+
+/**
+ * @param {OlmMachine} machine
+ * @param {CryptoLibrary} library
+ */
+async function sendPendingRequests(machine, library) {
+  for (const request of await machine.outgoingRequests()) await sendRequest(machine, library, request);
+}
+
+/**
+ * @param {OlmMachine} machine
+ * @param {CryptoLibrary} library
+ * @param {OutgoingRequest} request
+ */
+async function sendRequest(machine, library, request) {
+  const response = await fetchResponse(library, request);
+  await machine.markRequestAsSent(toText(request.id), request.type, JSON.stringify(response));
+}
+
+/**
+ * Without verification, cross-signing and backups, the library makes only these four kinds of request.
+ * @param {CryptoLibrary} library
+ * @param {OutgoingRequest | KeysClaimRequest} request
+ */
+function fetchResponse({ RequestType }, request) {
+  const body = JSON.parse(request.body);
+  if (request.type === RequestType.ToDevice) {
+    const { event_type: type, txn_id: transactionId } = /** @type {ToDeviceRequest} */ (request);
+    return callApi("PUT", encodePath`/sendToDevice/${type}/${transactionId}`, body);
+  }
+  const path = new Map([
+    [RequestType.KeysUpload, "/keys/upload"],
+    [RequestType.KeysQuery, "/keys/query"],
+    [RequestType.KeysClaim, "/keys/claim"],
+  ]).get(request.type);
+  if (!path) throw new Error(`unexpected request type ${RequestType[request.type]}`);
+  return callApi("POST", path, body);
+}
