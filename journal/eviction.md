@@ -15,9 +15,43 @@ The cost of that choice is that the database still grows. Of the indexes, the or
 ## Chunks
 
 An archive is no member of private rooms, so it stores ciphertext. A chunk's key is its plaintext's hash. One stored value then verifies, decrypts and names it, a new server key changes nothing, and an erasure only has to delete the key.
-So the archive never deletes, and an old backup never refers to a missing chunk. With a key derived from the server's, an erasure would have depended on the archive's honesty.
+So the archive deletes only the chunks of deleted rooms, and an old backup's other rooms never refer to a missing chunk. With a key derived from the server's, an erasure would have depended on the archive's honesty.
 
 An erasure marks the stub at once and fetches later. Waiting for the fetch would have added a pending state to six callers of `eraseContent`.
+
+## A second copy beside a sole archive
+
+Members that all evicted to one archive left it the only copy. Now a server evicts only what another member still holds, so the last holder keeps it.
+
+| Option | Result |
+|---|---|
+| Require two archives | Refuses the usual set-up, in which only some servers evict |
+| Each origin keeps its own messages | Needs no question, but a camp then never evicts its own, although a member has no budget at all |
+| A new message that asks for a flag for each event | Exact and cheap, but the wire format is final |
+| `FetchContents` for every event | A member's budget for a peer permits about 100 events a second over a WAN (computed), and throttles all rooms beyond that |
+| Samples at the ends of each segment | Positions differ between servers, so after a heal one member's evicted range can lie inside another's segment |
+| **Samples at the ends of each run** | Chosen. A *run* is a chain's events within one block of 256 sequences. Each server evicts only a prefix of a block, so one that holds a run's first event has evicted none of it |
+
+Two members that ask each other at once would both evict. So a server claims its batch before it asks, and refuses requests for claimed events. A member that it cannot ask makes it keep more until the next day's pass.
+An erasure restores a chunk and so breaks the prefix until the next round. The sample of the run's last event covers that, unless the member still holds that one too.
+
+`SoleArchiveTest` has four members that evict at random through splits, and wipes the archive. Every content stays readable, and each member has evicted over five eighths on average, of at most three quarters.
+Without the second pass it was under a half in three of eight seeds. On real servers, three members read 4,800 of 4,800 messages after the wipe, and one of them had kept most. A fourth server could not join within 130 s, because members supply no signatures.
+
+A chunk's events can be kept by different members, so a read now merges their answers. Reading the restore for this found another loss: an archive's restore dropped the chunks that had followed its backup.
+
+## Limits that remain
+
+- **Two copies need two disks.** If every member stays within its budget and there is one archive, some content is on that disk alone. So either a member exceeds its budget or one lost disk loses history, and Weft keeps the history.
+  This does not cover a last holder that leaves, which the others could notice and repair.
+- **A wiped server's keys.** They are as lost as the contents would have been without an eviction, and the same members return the room. Keys in the server log would decrypt contents without their IDs, parents and senders, and would have to be erased on the replicas too.
+  The old chunks stay on the archive, because no message lists them.
+- **A leave behind evicted messages.** A sync that asks for every event gets each after its ancestors, and no reachable server has those. A partial view gets a window instead, which departs from the rule that only a backlog of over 1,000 is skipped.
+
+## The mirror and the budget
+
+Five budgets of history leave a stub one fifth of a row's bytes: about 100 with English texts, mirror included. The 32-byte ID alone takes 64 of them in two copies, and the indexes 74.
+Smaller stubs need another format. So the mirror yields to a configured budget, as it does to a full disk, once nothing else can go. Damage then costs a rebuild instead of a repair.
 
 ## Measurements
 
@@ -40,6 +74,6 @@ Of 2,100 random runs with `--evictions`, two failed, and neither had evicted any
 - The search indexer caught the miss on an evicted block and went on, but each miss had started a fetch, after every start.
 - `HolderCounter.countHolders` was blamed for a server that evicted nothing, and replaced by a direct question to three members. The test's servers only had no addresses. The direct question stayed, because it does not flood the room.
 - The list of callers that can meet a stub missed `DirectSenders`. Two of 800 random runs with `--evictions` found it.
-- "Another member holds the event" was taken as a second copy, but that member may hold only a stub. With two members as each other's archive, one wiped disk lost 1,280 messages. A sole archive that is the only other member also held every copy, and no longer counts. Members that all evict to one archive still depend on its disk.
+- "Another member holds the event" was taken as a second copy, but that member may hold only a stub. With two members as each other's archive, one wiped disk lost 1,280 messages. A sole archive that is the only other member also held every copy, and no longer counts.
 - A restore over intact data shares `LogSalvage` with the rebuild, which treated stubs as destroyed and dropped their keys. Without a reachable member, a user then read 0 of 2,410 messages. A salvaged event now carries its chunk's key and offset, and `SalvagePass` fetches it: 2,400 of 2,400 messages 5 s after a rebuild without a member. Importing stubs as stubs would save the space, but needs an import that cannot verify IDs, and was not tried.
 - A stub's summary first lacked `org.dunmore.weft.keeps_unread`. Any new property that a background index reads must be added to it.

@@ -4,14 +4,19 @@ These designs were tested independently, as real processes. The faults under "Da
 
 ## Still open
 
-These were found by reading the fixes. None has been reproduced, and none has a test.
+This was found by reading the fixes. It has not been reproduced, and has no test.
 
 | Fault | What a fix needs |
 |---|---|
-| Rows that grant no access keep their last readable value after damage without a mirror | Withholding them would lose intact data. An upload's entry could be checked against the erasures |
-| A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's, and a server never deletes its own events |
-| A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | 1b6777a5 compared clocks. No other record exists |
-| A departed top-level server that may hold a revocation blocks an erasure | It would have to send the revocation, which the origin may not read |
+| A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's. Only the resolved state tells such a room from one whose kick a heal has canceled, and a log cannot drop its end. It would take an import into a temporary store. The deletion of forgotten rooms removes the copy later |
+
+Three more were settled:
+
+| Fault | Outcome |
+|---|---|
+| Rows that grant no access keep their last readable value after damage without a mirror | [Unavoidable](withheld-rows.md#limits). A stale entry of the upload list fetches no erased file: by its code, `MediaService.openFile` fetches only through a citation that is shown. That has no test |
+| A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | [Fixed](permanent-user-ids.md#stored-data). The account's row did have a record |
+| A departed top-level server that may hold a revocation blocks an erasure | [Unavoidable with the present messages](unavoidable-limits.md#a-departed-top-level-server-holds-a-revocation) |
 
 One record check of `c93ed7f8` reported two downloads with status 200 whose file was redacted or whose bytes differed. Its output does not say which. The faults included wipes, restores and damage to both copies.
 Two further runs of that seed had no violation.

@@ -23,7 +23,8 @@ That missed a room which the account had joined again, where `history_visibility
 The list has only each room's last join, which is why a test of each event's own ID is not enough. Data formats up to 5 recorded no reactivation, so nothing distinguishes their two holders from one user who left and joined again.
 
 The list also lacks a join that a data loss had removed at the reactivation. Format 6 ended such a join because it did not list the last deactivation's ID. `LegacyReactivation` keeps that rule, and the present holder's joins keep listing the IDs.
-A lost invite, and a lost join that is erased, list no ID. Format 6 compared their timestamps with the time of the reactivation. They now end only if a later member event of the user does.
+A lost invite, and a lost join that is erased, list no ID. Format 6 compared their timestamps with the time of the reactivation, `loss_cutoff_ts`. That field was first ignored as a comparison of clocks, which gave the next holder more than that release had.
+It is read again, for such accounts only. An invite from a clock that was ahead of the cutoff has the same bytes as a later one, so no rule can end it.
 
 ## When the leave is written after a restore
 

@@ -21,7 +21,20 @@ The prefix comes from marks of running time. They are timers of the erasure quar
 | One proof for a prefix of a chain | A 32-byte hash in place of a text that compresses to about 30, so it saves nothing either | Not built. It needs a new, final form of proof, only in the newest room version. A restored origin reuses sequences, so the proof would also cover new messages on the fork |
 | The existing proof for each event | 130 more on each link; 227 on each disk in place of the text | **Chosen.** It has no new format, works in all versions, and earlier releases and departed servers apply it |
 
-These sizes are computed from the encodings. Retention is therefore for privacy and for files, and [eviction](eviction.md) is for space.
+These sizes are computed from the encodings. On two real servers, 2,000 random texts of 60 characters took 356 bytes each before their erasure and 686 after it, mirror included; those of 1,000 took 2,261 and 683.
+The hash and the two copies of the proof alone exceed a short message, so no deletion of indexes or packs makes its erasure a gain. Retention is therefore for privacy and for files, and [eviction](eviction.md) is for space.
 
 The quarantine alone would let an origin erase a message in the second after a heal, before the returning server's users could read it. So the short wait needs a lifetime of contact with all members.
 A dead member would then block erasure for ever, hence the timeout of 30 days.
+
+## After a rebuild
+
+A mark names a length of the log, and an import assigns new positions, so a rebuild restarted every lifetime.
+
+| A salvaged mark names | Fault |
+|---|---|
+| Its last event | A new message that a member delivers during the import lies before that event, and would expire unread |
+| Its length and a digest of the IDs | Any member that delivers concurrent events in another order voids it |
+| **The tips of its prefix** | Chosen. The new mark covers the longest prefix of their ancestors, so it can only be too short |
+
+It stores an age and no start, because the new store has another clock. Marks whose ages differ by under 1/64 are merged.

@@ -34,5 +34,5 @@ consecutive from the last flush to `CONFIRMED`, so each loss there leaves a gap.
 - A change that was destroyed with its index entry, before any replica had it, exists nowhere. The remaining disk and the replicas are the same as after a destroyed write to
   another key. So a server can either trust its replica, as after a dead disk, or never recover an account without the operator. It trusts the replica.
 - Profiles, account data and the other tables keep an uncertain value. Their absence is no refusal but another answer, which is wrong for every unchanged row, and which clients
-  overwrite. One lost record of the log would hide all of them.
+  overwrite. One lost record of the log would hide all of them. The remaining disk is the same whether the destroyed write changed this row or another, so without a replica a server can only refuse every such read, against P3, or serve the last readable value.
 - Where the destroyed write can have had any key, a server without a reachable replica locks every older account. `weft accept-withheld-rows` leaves that risk to the operator.

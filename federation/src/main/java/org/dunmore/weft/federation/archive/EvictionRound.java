@@ -185,8 +185,7 @@ final class EvictionRound {
     private void startBatch(Candidate candidate) {
         Room room = candidate.room;
         int startPosition = room.getEvictedHistory().getCursor();
-        int endPosition =
-                Math.min(candidate.endPosition, startPosition + MAX_BATCH_SEGMENTS * EvictedHistory.SEGMENT_LENGTH);
+        int endPosition = findBatchEnd(candidate, startPosition);
         Batch batch = new Batch(candidate, startPosition, endPosition, _ -> true);
         if (archives.size() > 1) {
             extendBatch(batch, startPosition, new ArrayList<>());
@@ -210,6 +209,21 @@ final class EvictionRound {
                         selectRoom();
                     }
                 }));
+    }
+
+    /** Bounds the texts that one task reads, by their stored lengths. */
+    private static int findBatchEnd(Candidate candidate, int startPosition) {
+        int limitPosition =
+                Math.min(candidate.endPosition, startPosition + MAX_BATCH_SEGMENTS * EvictedHistory.SEGMENT_LENGTH);
+        int position = startPosition;
+        for (long byteCount = 0;
+                position < limitPosition
+                        && (byteCount < MAX_BATCH_BYTES || position % EvictedHistory.SEGMENT_LENGTH != 0);
+                position++) {
+            StoredEvent event = candidate.room.getEvent(position);
+            byteCount += event.isEvicted() ? 0 : event.getTextLength();
+        }
+        return position;
     }
 
     private void extendBatch(Batch batch, int startPosition, List<EvictedHistory.Plan> plans) {

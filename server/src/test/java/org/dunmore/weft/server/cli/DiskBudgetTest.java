@@ -240,7 +240,7 @@ class DiskBudgetTest extends FederationFixture {
         Files.writeString(file, Files.readString(file).replace("budget_mib = 1\n", "budget_mib = 100\n"));
         restartNorth();
 
-        waitUntil(hasTableCopy::getAsBoolean);
+        waitUntil(hasTableCopy);
         assertThat(getStorageStatus().path("problems")).isEmpty();
     }
 

@@ -331,7 +331,9 @@ final class SyncBatch {
         RoomUpdate update = new RoomUpdate(services, reader, planned.options, getHeldEndPosition(0));
         int roomNumber = reader.getRoom().getNumber();
         // A window ends before evicted history, so a partial view gets a leave although no holder is reachable.
-        boolean skipsEvictedHistory = planned.options.isPartialView() && user.unfetchedRoomNumbers.contains(roomNumber);
+        boolean skipsEvictedHistory = user.unfetchedRoomNumbers.contains(roomNumber)
+                && planned.options.isPartialView()
+                && cursor.position() < reader.getRoom().getEvictedHistory().findEndPosition();
         boolean isPaged = !skipsEvictedHistory
                 && reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
         // A resent window ends at the cursor, so that the events after it still arrive without a gap.
