@@ -107,6 +107,42 @@ class ServerLogTest {
     }
 
     @Test
+    void unlockedLogCountsAsMissingUntilItsRecordsReturn() {
+        startServers();
+        owner.awaitReplication(5000);
+        owner.restartServer(_ -> {
+            server.wipeDisk();
+            server.replaceKey();
+        });
+        simulation.runFor(120_000);
+        simulation.getNetwork().isolateServer(server);
+
+        owner.unlockLog();
+        simulation.runFor(120_000);
+
+        assertThat(owner.readRows()).isEmpty();
+        assertThat(owner.getLog().mayLackRows()).isTrue();
+        assertThat(owner.getLog().hasUnreturnedRecords()).isTrue();
+        simulation.getNetwork().healNetwork();
+        simulation.runUntil(() -> !owner.getLog().mayLackRows(), 60_000, () -> "the log has not returned");
+        assertThat(owner.readRows()).containsOnlyKeys(0);
+    }
+
+    /** A split can begin at any moment, so no moment before the first returned record may rule out a loss. */
+    @Test
+    void listedLogCountsAsMissingUntilItsRecordsReturn() {
+        simulation.getNetwork().addLink(List.of(server), others, 256_000, 2000, 0);
+        startServers();
+        server.kill();
+        server.wipeDisk();
+        server.start();
+
+        simulation.runUntil(() -> !owner.getLog().mayLackRows(), 60_000, () -> "the log has not returned");
+
+        assertThat(owner.readRows()).containsOnlyKeys(0);
+    }
+
+    @Test
     void newKeyOnAnIntactDiskReplacesTheLog() {
         startServers();
         owner.putRows(0, 3000, "value");
