@@ -54,6 +54,7 @@ final class FakeGateway implements RoomGateway {
     ReplicatedStore replicatedStore;
     int syncedResponseCount;
     boolean logVerified = true;
+    boolean mayLackRows;
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
@@ -92,7 +93,7 @@ final class FakeGateway implements RoomGateway {
 
             @Override
             public boolean mayLackRows() {
-                return recovery.mayLackEvents(null) || !recovery.isReady(null);
+                return mayLackRows || recovery.mayLackEvents(null) || !recovery.isReady(null);
             }
 
             @Override

@@ -282,6 +282,18 @@ class PushTest {
     }
 
     @Test
+    void mentionThatReturnsBeforeItsPusherIsPushed() throws InterruptedException {
+        bo.post("/pushers/set", "{'kind':null,'app_id':'app','pushkey':'key'}").assertOk();
+        ApiFixture.runOnLoop(() -> server.gateway.mayLackRows = true);
+        String eventId = sendMention(amal);
+        ApiFixture.awaitScheduledTasks(300);
+
+        setPusher(bo, NOTIFY_PATH, "").assertOk();
+
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+    }
+
+    @Test
     void redactedNamesDoNotReachTheGateway() throws InterruptedException {
         User cy = server.registerUser("cy");
         cy.joinRoom(roomId).assertOk();

@@ -10,6 +10,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.WorkQueue;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.feed.FeedConsumer;
@@ -21,6 +22,7 @@ final class PushScanner implements FeedConsumer {
     private static final int MAX_CACHED_ROOMS = 4096;
 
     private final TimelineServices timeline;
+    private final ServerLogGate serverLog;
     private final Pushers pushers;
     private final PushSender sender;
     private final InviteScanner invites;
@@ -31,8 +33,9 @@ final class PushScanner implements FeedConsumer {
     /** The joined or invited users who have a pusher. */
     private record Members(int frontier, List<String> userIds) {}
 
-    PushScanner(TimelineServices timeline, Pushers pushers, PushSender sender, InviteScanner invites, RoomGaps gaps) {
+    PushScanner(TimelineServices timeline, ServerLogGate serverLog, Pushers pushers, PushSender sender, InviteScanner invites, RoomGaps gaps) {
         this.timeline = timeline;
+        this.serverLog = serverLog;
         this.pushers = pushers;
         this.sender = sender;
         this.invites = invites;
@@ -45,6 +48,10 @@ final class PushScanner implements FeedConsumer {
     @Override
     public int consumeEvents(Room room, int startPosition, int endPosition) {
         List<String> userIds = listMembers(room);
+        // After a data loss a room can return before its members' pushers. A long wait delays no pusher that has returned.
+        if (!serverLog.areRowsReady() || (userIds.isEmpty() && serverLog.mayLackRows())) {
+            return startPosition;
+        }
         if (userIds.isEmpty()) {
             liveEvents.advanceCursor(room, endPosition);
             return endPosition;
