@@ -212,7 +212,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                         && recovery.isLossSuspected()
                         && replicas.values().stream()
                                 .anyMatch(replica -> replica.isReturning(true)
-                                        && scheduler.getNow() - getLastEvidenceMillis(replica) < CHECK_INTERVAL_MILLIS));
+                                        && scheduler.getNow() - getLastEvidenceMillis(replica)
+                                                < CHECK_INTERVAL_MILLIS));
     }
 
     /** Returns when {@code replica} last delivered a record, or the operator unlocked a log, whose signed header proves that records exist. */

@@ -30,7 +30,10 @@ public final class PushApi {
         PushSender sender = new PushSender(
                 context, pushers, new Notifications(context, timeline, messageIndexes), gaps, awaitsKeys);
         InviteScanner invites = new InviteScanner(context, pushers, sender);
-        context.feed().addConsumer("push", new PushScanner(timeline, context.gateway().getServerLog(), pushers, sender, invites, gaps));
+        context.feed()
+                .addConsumer(
+                        "push",
+                        new PushScanner(timeline, context.gateway().getServerLog(), pushers, sender, invites, gaps));
         context.eventLoop().execute(() -> {
             sender.resumeQueues();
             invites.startScanning();

@@ -8,9 +8,9 @@ import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.WorkQueue;
-import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.feed.FeedConsumer;
@@ -33,7 +33,13 @@ final class PushScanner implements FeedConsumer {
     /** The joined or invited users who have a pusher. */
     private record Members(int frontier, List<String> userIds) {}
 
-    PushScanner(TimelineServices timeline, ServerLogGate serverLog, Pushers pushers, PushSender sender, InviteScanner invites, RoomGaps gaps) {
+    PushScanner(
+            TimelineServices timeline,
+            ServerLogGate serverLog,
+            Pushers pushers,
+            PushSender sender,
+            InviteScanner invites,
+            RoomGaps gaps) {
         this.timeline = timeline;
         this.serverLog = serverLog;
         this.pushers = pushers;
@@ -48,7 +54,8 @@ final class PushScanner implements FeedConsumer {
     @Override
     public int consumeEvents(Room room, int startPosition, int endPosition) {
         List<String> userIds = listMembers(room);
-        // After a data loss a room can return before its members' pushers. A long wait delays no pusher that has returned.
+        // After a data loss a room can return before its members' pushers. A long wait delays no pusher that has
+        // returned.
         if (!serverLog.areRowsReady() || (userIds.isEmpty() && serverLog.mayLackRows())) {
             return startPosition;
         }
