@@ -37,7 +37,18 @@ That version also had one queue with a priority for small rooms. A batch of 1 kB
 
 A random run (seed 290, room version 12) left a receipt undelivered for 60 s. The first guess, that deletion, was wrong: the trace showed an inventory whose answer had not left after 25 s. Small rooms now also use the idle budget of the large ones.
 
+## A quiet link
+
+The write rate is only a lower bound of a link's capacity, so a fast but quiet link got the budget of 16 kbit/s: about 11 minutes for 250 readers.
+
+| Source of the capacity | Verdict |
+|---|---|
+| The link scheduler's window, or the rate of the last gap | Not built. They exist only after a gap, and the second is for the other direction |
+| The stated uplink rate | Not built. It is optional |
+| The delay of a ping behind a batch, over the least round trip | Chosen. It needs no new message, and jitter or other traffic only lowers the result |
+
+In the simulator, 248 readers now take 82 s at 2 Mbit/s, 207 s at 64 kbit/s and 727 s at 16 kbit/s, where the budget is unchanged. A token-bucket shaper passes a small burst without delay, so the gain is capped at tenfold; no such shaper was run.
+
 ## Open
 
-The write rate is only a lower bound of a link's capacity. On a fast but quiet far link, the receipts of 250 readers take about 11 minutes. Several servers behind one uplink each take their own 5%.
-Both need the link's measured capacity.
+Several servers behind one uplink each take their own 5%.

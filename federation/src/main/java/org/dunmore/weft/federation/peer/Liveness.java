@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.peer;
 
+import java.util.function.LongConsumer;
 import org.dunmore.weft.federation.link.BatchInterval;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -8,6 +9,7 @@ import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.PackChunk;
 import org.dunmore.weft.federation.wire.Message.Ping;
 import org.dunmore.weft.federation.wire.Message.Pong;
+import org.jspecify.annotations.Nullable;
 
 /** The response deadlines of one connection in both directions, and the times of its pings. */
 final class Liveness {
@@ -41,6 +43,7 @@ final class Liveness {
     private boolean late;
     private boolean siteSilent;
     private boolean awaitsPong;
+    private @Nullable LongConsumer pongListener;
     private boolean heard;
     private long lastHeardMillis;
     private long lastPingMillis = Scheduler.DISTANT_PAST;
@@ -102,6 +105,11 @@ final class Liveness {
         return lastHeardMillis;
     }
 
+    /** Passes the round trip of the last ping to {@code listener}, unless another ping precedes its pong. */
+    void setPongListener(LongConsumer listener) {
+        pongListener = listener;
+    }
+
     long getLastPingMillis() {
         return lastPingMillis;
     }
@@ -136,6 +144,7 @@ final class Liveness {
         if (message instanceof Ping) {
             lastPingMillis = now;
             awaitsPong = true;
+            pongListener = null;
         }
         acknowledgeDeadline = Scheduler.NEVER;
         lastPackMillis = message instanceof PackChunk ? now : lastPackMillis;
@@ -172,6 +181,9 @@ final class Liveness {
             pongDeadline = Scheduler.NEVER;
             if (!scheduler.hasStalledSince(lastPingMillis)) {
                 path.recordPong(lastHeardMillis - lastPingMillis, lastHeardMillis);
+                if (pongListener != null) {
+                    pongListener.accept(lastHeardMillis - lastPingMillis);
+                }
             }
         }
     }

@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.peer.CapacityProbe;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Alarm;
@@ -30,6 +31,9 @@ final class ReceiptSender {
 
     /** A peer on the local network gets this multiple, which costs under half of its overhead budget. */
     private static final int MAX_RATE_FACTOR = 50;
+
+    /** The most that a {@link CapacityProbe} earns. Behind a shaper that it cannot see, both budgets are 5% of 160 kbit/s. */
+    private static final int MAX_PROBED_FACTOR = 10;
 
     /** The frame's length, its TLS record and its packet's headers. */
     private static final int FRAME_OVERHEAD_BYTES = 80;
@@ -83,23 +87,28 @@ final class ReceiptSender {
         final Connection connection;
         final ChannelQueue smallRooms = new ChannelQueue(this);
         final ChannelQueue largeRooms = new ChannelQueue(this);
+        private final CapacityProbe probe;
         int reportedShareCount;
         long activeUntilMillis;
 
         Destination(Connection connection) {
             this.connection = connection;
+            probe = new CapacityProbe(connection, context.scheduler());
         }
 
         /** Returns the tokens that the message costs. */
         double sendMessage(RoomId roomId, ReceiptMessage body) {
             int shareCount = countShares();
             double farRateFactor = Math.max(
-                    1.0 / Math.max(shareCount, reportedShareCount),
+                    Math.clamp(probe.getBytesPerSecond() / MIN_LINK_BYTES_PER_SECOND, 1, MAX_PROBED_FACTOR)
+                            / Math.max(shareCount, reportedShareCount),
                     (double) connection.getWriteRate() / MIN_LINK_BYTES_PER_SECOND);
             double rateFactor = isFar() ? Math.min(farRateFactor, MAX_RATE_FACTOR) : MAX_RATE_FACTOR;
             Message message = new Message.ReadReceipts(roomId, shareCount, body);
             connection.sendMessage(message);
-            return (MessageCodec.encode(message).length + FRAME_OVERHEAD_BYTES) / rateFactor;
+            int byteCount = MessageCodec.encode(message).length + FRAME_OVERHEAD_BYTES;
+            boolean hasPinged = isFar() && !isMetered() && probe.measureFrame(byteCount);
+            return (byteCount + (hasPinged ? FRAME_OVERHEAD_BYTES : 0)) / rateFactor;
         }
 
         private boolean isActive() {
@@ -110,10 +119,11 @@ final class ReceiptSender {
 
         private boolean isFar() {
             Peer peer = connection.getPeer();
-            return peer.isOverWan()
-                    || peer.isShared()
-                    || peer.isMetered()
-                    || context.settings().metered();
+            return peer.isOverWan() || peer.isShared() || isMetered();
+        }
+
+        private boolean isMetered() {
+            return connection.getPeer().isMetered() || context.settings().metered();
         }
     }
 

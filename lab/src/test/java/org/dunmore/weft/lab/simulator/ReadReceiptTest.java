@@ -17,6 +17,7 @@ import org.dunmore.weft.federation.wire.ReceiptMessage;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
@@ -157,6 +158,37 @@ class ReadReceiptTest {
         BundleTransport.exchangeBundles(fixture, 1, 0);
 
         assertThat(findRanges(fixture, 0, 1)).isEqualTo(createRanges(eventId));
+    }
+
+    /** The receipts have about 30 kB. The least times are those at 2.5% of the link, or at 500 bytes/s. */
+    @ParameterizedTest
+    @CsvSource({"2000000, 50, 120", "64000, 140, 300", "16000, 560, 900"})
+    void budgetFollowsTheCapacityOfAQuietLink(int bitsPerSecond, int minSeconds, int maxSeconds) {
+        simulation
+                .getNetwork()
+                .addLink(simulation.selectServers(0), simulation.selectServers(1, 2, 3), bitsPerSecond, 600, 0);
+        simulation.startServers();
+        simulation.runFor(60_000);
+        Fixture chat = Fixture.createFixture(simulation, 2);
+        RoomId roomId = simulation.createRoom(simulation.selectServers(0, 1));
+        List<SimulatedUser> readers = IntStream.range(0, 248)
+                .mapToObj(index -> chat.getServer(0).getUser("reader" + index))
+                .toList();
+        readers.forEach(reader -> simulation.awaitResult(reader.joinRoom(roomId)));
+        simulation.runFor(300_000);
+        readers.forEach(reader -> publishReceipt(chat.getServer(0), roomId, reader, roomId.createEventId()));
+        int seconds = 0;
+        SimulatedServer recipient = chat.getServer(1);
+        while (seconds <= maxSeconds
+                && !readers.stream()
+                        .allMatch(reader ->
+                                recipient.getNode().getReceipts().findReceipt(recipient.getRoom(roomId), reader.id())
+                                        != null)) {
+            simulation.runFor(1000);
+            seconds++;
+        }
+
+        assertThat(seconds).isBetween(minSeconds, maxSeconds);
     }
 
     @Test
