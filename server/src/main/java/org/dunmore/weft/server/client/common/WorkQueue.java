@@ -34,6 +34,9 @@ public final class WorkQueue {
     /** Bounds the delay of initial syncs and history requests after a long turn. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** Finding that no room catches up visits every room, so that result is reused for this long. */
+    private static final long IDLE_STATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
     /** More bulk tasks than this do not fit in one turn. */
     private static final int MAX_UNDELAYED_BULK_TASKS = 4;
 
@@ -42,6 +45,7 @@ public final class WorkQueue {
     private final FairScheduler bulkTasks;
     private final Supplier<RoomGateway.CatchUpState> catchUpState;
     private boolean catchingUp;
+    private long stateNanos = System.nanoTime() - IDLE_STATE_NANOS;
 
     public WorkQueue(EventLoop eventLoop, CommitGate commitGate, Supplier<RoomGateway.CatchUpState> catchUpState) {
         this.commitGate = commitGate;
@@ -125,7 +129,11 @@ public final class WorkQueue {
     }
 
     private long computePauseNanos(long turnNanos) {
+        if (!catchingUp && System.nanoTime() - stateNanos < IDLE_STATE_NANOS) {
+            return 0;
+        }
         RoomGateway.CatchUpState state = catchUpState.get();
+        stateNanos = System.nanoTime();
         catchingUp = state != RoomGateway.CatchUpState.NONE;
         int pauseFactor = switch (state) {
             case NONE -> 0;
