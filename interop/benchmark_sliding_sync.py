@@ -60,9 +60,12 @@ class SlidingSyncBenchmark(ClusterTestCase):
             position = measure_request("one message", user, f"{SLIDING_PATH}?pos={position}", create_request(20))
         measure_request("all rooms", user, f"{SLIDING_PATH}?pos={position}", create_request(room_count))
         measure_request("initial /sync", user, f"/v3/sync?filter={SYNC_FILTER}", None)
-        self.restart_servers("0")
-        for _ in range(2):
-            measure_request("first screen after a restart", user, SLIDING_PATH, create_request(20))
+        for delay_seconds in (0, 5):
+            self.restart_servers("0")
+            time.sleep(delay_seconds)
+            for _ in range(2):
+                label = f"first screen {delay_seconds} s after a restart"
+                measure_request(label, user, SLIDING_PATH, create_request(20))
 
 
 if __name__ == "__main__":

@@ -142,10 +142,9 @@ final class RegistrationFile {
     }
 
     private boolean getBoolean(JsonNode value, String name) {
-        if (!value.isBoolean()) {
-            throw createError(name, "true or false");
-        }
-        return value.booleanValue();
+        // The parser takes YAML's True and FALSE for strings.
+ if (!value.asString("").matches("(?i)true|false")) { throw createError(name, "true or false"); }
+ return Boolean.parseBoolean(value.asString());
     }
 
     private ConfigException createError(String name, String expected) {

@@ -243,6 +243,7 @@ class ApplicationServiceTest {
 
     @Test
     void inviteOfAnUnknownUserFollowsAQuery() throws InterruptedException {
+        amal.get("/profile/@sms_2:a.test").assertBody("{}");
         amal.changeMembership(roomId, "invite", "@sms_2:a.test").assertOk();
 
         assertThat(takeAcceptedAttempt().events)

@@ -24,7 +24,7 @@ class RegistrationFileTest {
             de.sorunome.msc2409.push_ephemeral: true
             namespaces:
               users:
-                - exclusive: true
+                - exclusive: True
                   regex: '@sms_.*'
               aliases:
                 - {exclusive: false, regex: '#sms_'}

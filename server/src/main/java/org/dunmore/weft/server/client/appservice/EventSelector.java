@@ -32,7 +32,8 @@ final class EventSelector {
     private final ApplicationService service;
     private final String serverName;
     private final Function<RoomId, List<String>> aliasFinder;
-    private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
+    private final Function<Room, RoomView> views;
+private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /** The service's users who have had a member event in a room, up to {@code state}. */
     private static final class Members {
@@ -45,7 +46,8 @@ final class EventSelector {
         String readerId;
     }
 
-    EventSelector(ServerContext context, ApplicationService service, Function<RoomId, List<String>> aliasFinder) {
+    EventSelector(ServerContext context, ApplicationService service, Function<RoomId, List<String>> aliasFinder, Function<Room, RoomView> views) {
+ this.views = views;
         this.service = service;
         serverName = context.serverName();
         this.aliasFinder = aliasFinder;
@@ -56,20 +58,19 @@ final class EventSelector {
         return service.ownsUser(userId, serverName);
     }
 
-    /** Returns the test for the events of {@code view}, which is valid until the next append, or null if none can pass it. */
+    /** Returns the test for the events of {@code room}, which is valid until the next append, or null if none can pass it. */
     @Nullable
-    BiPredicate<StoredEvent, EventBody> createFilter(RoomView view) {
-        Room room = view.getRoom();
+    BiPredicate<StoredEvent, EventBody> createFilter(Room room) {
         if (service.rooms().containsId(room.getId().toString())
                 || (!service.aliases().patterns().isEmpty()
                         && aliasFinder.apply(room.getId()).stream().anyMatch(service.aliases()::containsId))) {
             return (_, _) -> true;
         }
-        Members members = updateMembers(view);
+        Members members = updateMembers(room);
         if (members.userIds.isEmpty()) {
             return null;
         }
-        IntPredicate isReadable = createReaderTest(view, members.readerId);
+        IntPredicate isReadable = createReaderTest(views.apply(room), members.readerId);
         Map<Integer, Boolean> resultsByFrontier = new HashMap<>();
         Function<Integer, Boolean> hasJoinedUser = frontier -> hasJoinedUser(room, frontier, members.userIds);
         return (event, body) -> isReadable.test(event.getPosition())
@@ -101,21 +102,20 @@ final class EventSelector {
         return false;
     }
 
-    private Members updateMembers(RoomView view) {
-        Room room = view.getRoom();
+    private Members updateMembers(Room room) {
         Members members = membersByRoom.computeIfAbsent(room, _ -> new Members());
         if (members.frontier != room.getCurrentFrontier()) {
             RoomState state = room.getCurrentState();
             state.forEachDifference(members.state, (_, event) -> {
                 if (event != null && event.getType().equals(EventTypes.MEMBER) && ownsUser(event.getStateKey())) {
                     members.userIds.add(event.getStateKey());
-                    members.readerId = selectReader(view, members.readerId, event.getStateKey());
+                    members.readerId = selectReader(views.apply(room), members.readerId, event.getStateKey());
                 }
             });
             members.state = state;
             members.frontier = room.getCurrentFrontier();
             if (members.readerId != null && state.getMembership(members.readerId) != Membership.JOIN) {
-                members.userIds.forEach(userId -> members.readerId = selectReader(view, members.readerId, userId));
+                members.userIds.forEach(userId -> members.readerId = selectReader(views.apply(room), members.readerId, userId));
             }
         }
         return members;

@@ -42,7 +42,7 @@ public final class ServiceApi {
         this.sessions = sessions;
         for (ApplicationService service : context.config().client().applicationServices()) {
             if (service.url() != null) {
-                startSender(service, accounts, timeline, new EventSelector(context, service, aliasFinder));
+                startSender(service, accounts, timeline, new EventSelector(context, service, aliasFinder, timeline::getView));
             }
         }
     }

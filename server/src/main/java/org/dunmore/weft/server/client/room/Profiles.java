@@ -52,7 +52,7 @@ public final class Profiles {
         updates = new ProfileUpdates(context, this::updateMemberEvent);
         queries.addHandler(QUERY_TYPE, query -> {
             String userId = query.getString("user_id");
-            if (!accounts.hasUser(userId)) {
+            if (!accounts.hasUser(userId) && !accounts.canBeInvited(userId)) {
                 throw MatrixException.createNotFoundError("the user does not exist");
             }
             return getLocalProfile(userId);
