@@ -25,4 +25,14 @@ Invites sort last and ignore the ranges, so that a flood of them displaces no jo
 - **Ordering by the change number**, which a receipt raises too. The order now follows appends; after a restart it starts from the change numbers.
 - **Opening every room to list it.** The first request took 2.0–2.2 s with 3,000 rooms. About half was four store scans for each room's view, and a sixth read create events for `not_room_types`. Subscriptions now need no view, and room types are a table: 0.4–0.7 s after a start, and 1.6 s in one run of the first sync ever. The two changes were measured only together. Later requests take 20–52 ms.
 
-What remains of the first request is spread over loading each room's state and a look-up in `USER_ROOMS`, in one task.
+## The first request
+
+A wall-clock profile of the first request of a process had 169 samples of the event loop. Two items could go:
+
+| Change | Samples before; after |
+|---|---|
+| Rows of `USER_ROOMS` for the rooms that are not shown are written a second later | 56; 0 |
+| `WorkQueue` reuses an idle catch-up state for 10 ms. Computing it visits every room | 13–40; not profiled again |
+
+Alternating runs at a load average of 34 to 78: 320, 332 and 1,156 ms before, and 225, 374 and 157 ms after; one further run took 119 ms. Five seconds after a restart there was no gain: 233–320 against 246–309 ms.
+**The target of 100 ms is missed for this one request.** The rest is code that runs for the first time: the index of memberships, the scan of all rooms for the user, and the first 20 windows. Right after a start it also competes with the start's own passes over all rooms.

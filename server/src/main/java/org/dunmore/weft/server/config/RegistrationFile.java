@@ -143,8 +143,10 @@ final class RegistrationFile {
 
     private boolean getBoolean(JsonNode value, String name) {
         // The parser takes YAML's True and FALSE for strings.
- if (!value.asString("").matches("(?i)true|false")) { throw createError(name, "true or false"); }
- return Boolean.parseBoolean(value.asString());
+        if (!value.asString("").matches("(?i)true|false")) {
+            throw createError(name, "true or false");
+        }
+        return Boolean.parseBoolean(value.asString());
     }
 
     private ConfigException createError(String name, String expected) {

@@ -58,6 +58,7 @@ final class FakeGateway implements RoomGateway {
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
+    boolean hasSilentPeers;
     CatchUpState catchUpState = CatchUpState.NONE;
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
@@ -226,6 +227,9 @@ final class FakeGateway implements RoomGateway {
 
     @Override
     public CompletableFuture<byte[]> sendQuery(String serverName, byte[] request) {
+        if (hasSilentPeers) {
+            return new CompletableFuture<>();
+        }
         FakeGateway peer = reachablePeers.get(serverName);
         return peer == null
                 ? CompletableFuture.failedFuture(new RemoteFailureException(

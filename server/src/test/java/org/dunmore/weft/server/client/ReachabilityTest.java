@@ -33,6 +33,15 @@ class ReachabilityTest {
         assertThat(sampleOutages(2000)).containsEntry("b.test", roundTripMillis < 0 ? 1000L : 2000L);
     }
 
+    @Test
+    void profileOfAnUnreachableServerFailsWithoutTheQueryTimeout() {
+        sampleOutages(1, 0);
+        server.gateway.hasSilentPeers = true;
+
+        assertThat(server.registerUser("viewer").get("/profile/@bo:b.test").status())
+                .isEqualTo(502);
+    }
+
     private Map<String, Long> sampleOutages(long unreachableSinceMillis) {
         return sampleOutages(-1, unreachableSinceMillis);
     }

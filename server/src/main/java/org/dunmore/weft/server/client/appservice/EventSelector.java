@@ -33,7 +33,7 @@ final class EventSelector {
     private final String serverName;
     private final Function<RoomId, List<String>> aliasFinder;
     private final Function<Room, RoomView> views;
-private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
+    private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /** The service's users who have had a member event in a room, up to {@code state}. */
     private static final class Members {
@@ -46,8 +46,12 @@ private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
         String readerId;
     }
 
-    EventSelector(ServerContext context, ApplicationService service, Function<RoomId, List<String>> aliasFinder, Function<Room, RoomView> views) {
- this.views = views;
+    EventSelector(
+            ServerContext context,
+            ApplicationService service,
+            Function<RoomId, List<String>> aliasFinder,
+            Function<Room, RoomView> views) {
+        this.views = views;
         this.service = service;
         serverName = context.serverName();
         this.aliasFinder = aliasFinder;
@@ -115,7 +119,8 @@ private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
             members.state = state;
             members.frontier = room.getCurrentFrontier();
             if (members.readerId != null && state.getMembership(members.readerId) != Membership.JOIN) {
-                members.userIds.forEach(userId -> members.readerId = selectReader(views.apply(room), members.readerId, userId));
+                members.userIds.forEach(
+                        userId -> members.readerId = selectReader(views.apply(room), members.readerId, userId));
             }
         }
         return members;

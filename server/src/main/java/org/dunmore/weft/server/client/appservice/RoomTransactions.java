@@ -95,15 +95,19 @@ final class RoomTransactions {
                 : tipIds.stream().anyMatch(id -> room.findPosition(id) < 0)
                         && (areRecordsReturning
                                 || recovery.isIncomplete(room.getId())
-                                || (recovery.mayLackEvents(room.getId()) && context.gateway().hasPendingEvents(room.getId())));
+                                || (recovery.mayLackEvents(room.getId())
+                                        && context.gateway().hasPendingEvents(room.getId())));
     }
 
     private @Nullable Transaction readTransaction(Room room) {
         BiPredicate<StoredEvent, EventBody> filter = selector.createFilter(room);
         if (filter == null) {
             logCursors.setPosition(room, room.getLength());
-            int retractionCount = context.feed().getChangeLog().getLatestVersion(room.getNumber()).retractionCount();
- retractionCursors.setPosition(room, Math.max(retractionCount, retractionCursors.getPosition(room)));
+            int retractionCount = context.feed()
+                    .getChangeLog()
+                    .getLatestVersion(room.getNumber())
+                    .retractionCount();
+            retractionCursors.setPosition(room, Math.max(retractionCount, retractionCursors.getPosition(room)));
             return null;
         }
         Retractions retractions = timeline.searchRetractions(room);

@@ -42,7 +42,11 @@ public final class ServiceApi {
         this.sessions = sessions;
         for (ApplicationService service : context.config().client().applicationServices()) {
             if (service.url() != null) {
-                startSender(service, accounts, timeline, new EventSelector(context, service, aliasFinder, timeline::getView));
+                startSender(
+                        service,
+                        accounts,
+                        timeline,
+                        new EventSelector(context, service, aliasFinder, timeline::getView));
             }
         }
     }

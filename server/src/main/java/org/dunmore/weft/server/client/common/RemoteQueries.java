@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.Identifiers;
+import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RemoteQueries {
     /** The error of a handler whose answer is not ready. The asking server repeats the query. */
     private static final String PENDING_CODE = "M_LIMIT_EXCEEDED";
+
+    /** Suffices to connect to a server whose split has just ended. */
+    private static final long SPLIT_WAIT_MILLIS = 2000;
 
     private static final long MIN_REPEAT_MILLIS = 250;
 
@@ -69,6 +73,27 @@ public final class RemoteQueries {
                     }
                     throw new MatrixException(502, "M_UNKNOWN", serverName + " sent a malformed " + type);
                 });
+    }
+
+    /** Returns whether the last attempts to reach {@code serverName} have failed. The next one may succeed. */
+    public boolean isUnreachable(String serverName) {
+        return context.gateway().getPeerStatuses().stream()
+                .anyMatch(peer ->
+                        peer.name().equals(serverName) && !peer.connected() && peer.unreachableSinceMillis() >= 0);
+    }
+
+    /** Returns {@code query}, which fails early if it is incomplete and {@code serverName} {@linkplain #isUnreachable is unreachable}. */
+    public <T> CompletableFuture<T> limitWaitInSplit(String serverName, CompletableFuture<T> query) {
+        Runnable check = () -> {
+            if (!query.isDone() && isUnreachable(serverName)) {
+                query.completeExceptionally(new RemoteFailureException(
+                        RemoteFailureException.Reason.UNREACHABLE, serverName + " is unreachable"));
+            }
+        };
+        if (!query.isDone()) {
+            var _ = context.eventLoop().schedule(check, SPLIT_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        return query;
     }
 
     public static MatrixException createPendingError() {

@@ -114,11 +114,7 @@ public final class Aliases {
                     }
                     return CompletableFuture.failedFuture(failure);
                 });
-        boolean isUnreachable = context.gateway().getPeerStatuses().stream()
-                .anyMatch(peer -> peer.name().equals(Identifiers.getServerName(alias))
-                        && !peer.connected()
-                        && peer.unreachableSinceMillis() >= 0);
-        return isUnreachable ? fallback.orElse(result) : result;
+        return queries.isUnreachable(Identifiers.getServerName(alias)) ? fallback.orElse(result) : result;
     }
 
     /** Remembers the answer by which a user has joined  a room, which this server may not have held at that time. */

@@ -105,11 +105,15 @@ public final class Profiles {
 
     private CompletableFuture<ObjectNode> fetchProfile(Request request) {
         String userId = JsonFields.requireUserId("userId", request.getPathParameter("userId"));
-        return queries.sendQuery(
-                Identifiers.getServerName(userId),
-                QUERY_TYPE,
-                JsonFields.createObject().put("user_id", userId),
-                Profiles::parseProfile);
+        String serverName = Identifiers.getServerName(userId);
+        // Element offers a typed user ID for an invite only after this request has ended.
+        return queries.limitWaitInSplit(
+                serverName,
+                queries.sendQuery(
+                        serverName,
+                        QUERY_TYPE,
+                        JsonFields.createObject().put("user_id", userId),
+                        Profiles::parseProfile));
     }
 
     /** Returns {@code session} if the path names a profile field of its user. */

@@ -44,7 +44,11 @@ public final class UserPublisher {
             return;
         }
         if (unreadUserIds.isEmpty() && context.config().federation().publishUsers()) {
-            unreadUserIds.addAll(accounts.listUserIds(AccountState.ACTIVE));
+            // The ID of a bridge's user often has a phone number.
+            accounts.listUserIds(AccountState.ACTIVE).stream()
+                    .filter(userId -> context.config().client().applicationServices().stream()
+                            .noneMatch(service -> service.users().reservesId(userId)))
+                    .forEach(unreadUserIds::add);
         }
         for (int count = 0; count < USERS_PER_STEP && !unreadUserIds.isEmpty(); count++) {
             String userId = unreadUserIds.remove();
