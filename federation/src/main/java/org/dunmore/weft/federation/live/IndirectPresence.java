@@ -11,7 +11,6 @@ import org.dunmore.weft.federation.reconcile.LinkState;
 import org.dunmore.weft.federation.reconcile.RoomLink;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which members outside a room's tree are reachable over other links, by a distance vector. A presence report lists such a
@@ -22,9 +21,6 @@ final class IndirectPresence {
     private static final long SETTLE_MILLIS = 20_000;
 
     private static final long SEND_INTERVAL_MILLIS = 1000;
-
-    /** Ends the circulation of a lost member's entry in a cycle of links. */
-    private static final int MAX_DISTANCE = 16;
 
     /** {@code leavesTree} says that the link's peer has been connected and absent for {@link #SETTLE_MILLIS}. */
     private record Neighbor(Set<Integer> report, boolean isTreeEdge, boolean leavesTree) {}
@@ -82,9 +78,10 @@ final class IndirectPresence {
         memberCount = replica.getMembers().size();
         reachableMembers.forEach(member -> lossWallMillisByMember.put(member, scheduler.getWallMillis()));
         lossWallMillisByMember.keySet().retainAll(absences.keySet());
-        reachableMembers = computeDistances(null).keySet();
+        DistanceVector<Peer, RoomLink> distances = computeDistances();
+        reachableMembers = new HashSet<>(distances.getReachableMembers());
         if (!reachableMembers.isEmpty()) {
-            neighbors.forEach((link, neighbor) -> link.setIndirectPresenceToSend(createReport(link, neighbor)));
+            neighbors.forEach((link, neighbor) -> link.setIndirectPresenceToSend(createReport(link, neighbor, distances)));
         }
         return nextMillis;
     }
@@ -114,36 +111,22 @@ final class IndirectPresence {
         return nextMillis;
     }
 
-    /** Returns the distance of each absent member that a link other than {@code excludedLink} reaches. */
-    private Map<Peer, Integer> computeDistances(@Nullable RoomLink excludedLink) {
-        Map<Peer, Integer> distances = new HashMap<>();
+    private DistanceVector<Peer, RoomLink> computeDistances() {
+        DistanceVector<Peer, RoomLink> distances = new DistanceVector<>(absences.keySet(), PresenceMap::getHash);
         neighbors.forEach((link, neighbor) -> {
-            if (!link.equals(excludedLink)) {
-                addDistances(link.getPeer(), neighbor, distances);
+            if (neighbor.leavesTree) {
+                distances.addRoute(link, link.getPeer(), 1);
             }
+            distances.addReport(link, neighbor.report, neighbor.leavesTree ? 0 : 1, memberCount);
         });
         return distances;
     }
 
-    private void addDistances(Peer peer, Neighbor neighbor, Map<Peer, Integer> distances) {
-        if (neighbor.leavesTree) {
-            distances.put(peer, 1);
-        }
-        int maxDistance = Math.min(MAX_DISTANCE, memberCount);
-        for (Peer member : absences.keySet()) {
-            for (int distance = neighbor.leavesTree ? 0 : 1; distance <= maxDistance; distance++) {
-                if (neighbor.report.contains(PresenceMap.getHash(member) + distance)) {
-                    distances.merge(member, Math.max(1, distance), Math::min);
-                }
-            }
-        }
-    }
-
-    private Set<Integer> createReport(RoomLink link, Neighbor neighbor) {
+    private Set<Integer> createReport(RoomLink link, Neighbor neighbor, DistanceVector<Peer, RoomLink> distances) {
         Set<Integer> report = new HashSet<>();
         int linkDistance = neighbor.isTreeEdge ? 0 : 1;
-        computeDistances(link)
-                .forEach((member, distance) -> report.add(PresenceMap.getHash(member) + distance + linkDistance));
+        distances.forEachDistance(
+                link, (member, distance) -> report.add(PresenceMap.getHash(member) + distance + linkDistance));
         if (neighbor.leavesTree) {
             replica.getMembers().stream()
                     .filter(member -> !absences.containsKey(member))
