@@ -56,7 +56,8 @@ final class DistanceVector<M, L> {
         if (best == null) {
             routes.put(member, new Route<>(link, distance, UNREACHABLE));
         } else if (distance < best.distance) {
-            routes.put(member, new Route<>(link, distance, link.equals(best.link) ? best.otherDistance : best.distance));
+            routes.put(
+                    member, new Route<>(link, distance, link.equals(best.link) ? best.otherDistance : best.distance));
         } else if (distance < best.otherDistance && !link.equals(best.link)) {
             routes.put(member, new Route<>(best.link, best.distance, distance));
         }

@@ -81,7 +81,8 @@ final class IndirectPresence {
         DistanceVector<Peer, RoomLink> distances = computeDistances();
         reachableMembers = new HashSet<>(distances.getReachableMembers());
         if (!reachableMembers.isEmpty()) {
-            neighbors.forEach((link, neighbor) -> link.setIndirectPresenceToSend(createReport(link, neighbor, distances)));
+            neighbors.forEach(
+                    (link, neighbor) -> link.setIndirectPresenceToSend(createReport(link, neighbor, distances)));
         }
         return nextMillis;
     }

@@ -46,7 +46,8 @@ class DistanceVectorTest {
 
     @Test
     void reportTakesOneLookupForEachEntry() {
-        Set<Integer> hashes = IntStream.range(0, 1000).map(index -> 1000 * index).boxed().collect(Collectors.toSet());
+        Set<Integer> hashes =
+                IntStream.range(0, 1000).map(index -> 1000 * index).boxed().collect(Collectors.toSet());
         AtomicInteger lookupCount = new AtomicInteger();
         DistanceVector<Integer, Integer> vector = new DistanceVector<>(hashes, hash -> {
             lookupCount.incrementAndGet();
