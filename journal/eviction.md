@@ -36,7 +36,7 @@ Two members that ask each other at once would both evict. So a server claims its
 An erasure restores a chunk and so breaks the prefix until the next round. The sample of the run's last event covers that, unless the member still holds that one too.
 
 `SoleArchiveTest` has four members that evict at random through splits, and wipes the archive. Every content stays readable, and each member has evicted over five eighths on average, of at most three quarters.
-Without the second pass it was under a half in three of eight seeds. On real servers, three members read 4,800 of 4,800 messages after the wipe, and one of them had kept most. A fourth server could not join within 130 s, because members supply no signatures.
+Without the second pass it was under a half in three of eight seeds. On real servers, three members read 4,800 of 4,800 messages after the wipe, where all had got 503 before, and one of them had kept most. A fourth server could not join within 130 s, because members supply no signatures.
 
 A chunk's events can be kept by different members, so a read now merges their answers. Reading the restore for this found another loss: an archive's restore dropped the chunks that had followed its backup.
 
@@ -52,6 +52,9 @@ A chunk's events can be kept by different members, so a read now merges their an
 
 Five budgets of history leave a stub one fifth of a row's bytes: about 100 with English texts, mirror included. The 32-byte ID alone takes 64 of them in two copies, and the indexes 74.
 Smaller stubs need another format. So the mirror yields to a configured budget, as it does to a full disk, once nothing else can go. Damage then costs a rebuild instead of a repair.
+
+With English texts, 64 MiB and a sole archive, the mirror went at 2.4 budgets of history. At five, the database had 54 MiB against 317, none of 694,304 sends was refused, and a user read them all.
+Twice a sample showed 87 MiB, probably while a purge held old and new files. The whole gain is the mirror's: a stub is as large as before, so the budget should fail at about six times its size.
 
 ## Measurements
 
