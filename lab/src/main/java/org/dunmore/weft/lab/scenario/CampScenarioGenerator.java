@@ -4,6 +4,7 @@ import static org.dunmore.weft.lab.scenario.GeneratedNetwork.drawElement;
 import static org.dunmore.weft.lab.scenario.GeneratedNetwork.drawLogUniform;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,6 +12,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.lab.cluster.IndexRanges;
+import org.dunmore.weft.lab.load.Population;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Draws a hub with small camps behind uplinks, of which some fail while a gap grows in many rooms. See docs/internals/simulator.md. */
@@ -31,6 +33,7 @@ final class CampScenarioGenerator extends GeneratedScenario {
             double upMbit,
             double lossPercent) {}
 
+    private final Set<Integer> hubServers = new TreeSet<>();
     private final List<Camp> camps = new ArrayList<>();
     private final int compressedMessageBytes;
     private int serverCount;
@@ -50,7 +53,7 @@ final class CampScenarioGenerator extends GeneratedScenario {
     }
 
     private void putNetwork() {
-        int hubServerCount = addSite("hub", random.nextInt(6, 17)).size();
+        hubServers.addAll(addSite("hub", random.nextInt(6, 17)));
         for (int index = random.nextInt(2, 11); index > 0; index--) {
             double downMbit = RunReport.roundValue(drawLogUniform(random, 0.25, 10));
             Camp camp = new Camp(
@@ -65,7 +68,7 @@ final class CampScenarioGenerator extends GeneratedScenario {
         }
         source.put("servers", serverCount).put("label_sites", !features.contains(Feature.NO_LABELS));
         if (features.contains(Feature.NAT)) {
-            source.put("nat", random.nextInt(hubServerCount, serverCount) + "-" + (serverCount - 1));
+            source.put("nat", random.nextInt(hubServers.size(), serverCount) + "-" + (serverCount - 1));
         }
     }
 
@@ -138,21 +141,24 @@ final class CampScenarioGenerator extends GeneratedScenario {
         double gapSeconds = drawLogUniform(random, 5, 40);
         double hubRate = messagesPerMbit * findMinimum(camp -> camp.downMbit / getReceivedShare(camp));
         // Half of that rate lets the connected camps keep up.
-        addFill(source.at("/sites/hub").asString(), Math.min(MAX_FILL_MESSAGES, gapSeconds * hubRate), hubRate / 2);
+        addFill(hubServers, Math.min(MAX_FILL_MESSAGES, gapSeconds * hubRate), hubRate / 2);
         for (Camp camp : isolatedCamps) {
             double messageCount = gapSeconds * random.nextDouble(0.1, 1) * camp.upMbit * messagesPerMbit;
-            addFill(
-                    IndexRanges.formatIndexes(camp.servers),
-                    Math.min((double) MAX_FILL_MESSAGES / camps.size(), messageCount),
-                    Double.MAX_VALUE);
+            addFill(camp.servers, Math.min((double) MAX_FILL_MESSAGES / camps.size(), messageCount), Double.MAX_VALUE);
         }
     }
 
-    private void addFill(String servers, double messageCount, double maxRate) {
+    /** Fills each class of rooms in which one of {@code servers} is a member. */
+    private void addFill(Set<Integer> servers, double messageCount, double maxRate) {
+        List<Population.Room> rooms = getScenario().population().rooms();
         for (String roomClass : List.of("team", "sector")) {
+            if (rooms.stream()
+                    .noneMatch(room -> room.className().equals(roomClass) && !Collections.disjoint(room.servers(), servers))) {
+                continue;
+            }
             addStep("fill")
                     .put("room", roomClass)
-                    .put("servers", servers)
+                    .put("servers", IndexRanges.formatIndexes(servers))
                     .put("events", (int) (messageCount * (roomClass.equals("team") ? 2 : 1) / 3))
                     .put("rate", Math.ceil(Math.min(3000, maxRate)));
         }

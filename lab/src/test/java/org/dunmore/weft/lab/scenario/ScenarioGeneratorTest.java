@@ -2,6 +2,7 @@ package org.dunmore.weft.lab.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,19 @@ class ScenarioGeneratorTest {
                 .filter(generator -> generator.getFeatures().contains(Feature.ONE_PAIR))
                 .forEach(generator -> assertThat(countPairsAcrossFirstCut(generator.getScenario()))
                         .isOne());
+    }
+
+    @Test
+    void everyFillOfCampsHasARoom() {
+        for (long seed = 101; seed <= 200; seed++) {
+            Scenario scenario = new CampScenarioGenerator(seed).getScenario();
+            for (Step.Fill fill : listSteps(scenario, Step.Fill.class)) {
+                assertThat(scenario.population().rooms())
+                        .as("rooms of seed %d for %s", seed, fill)
+                        .anyMatch(room -> room.className().equals(fill.roomClass())
+                                && !Collections.disjoint(room.servers(), fill.servers()));
+            }
+        }
     }
 
     private static long countPairsAcrossFirstCut(Scenario scenario) {
