@@ -48,6 +48,8 @@ final class DialExtensions {
             long dueMillis = now + (long) (intervalMillis * (0.75 + randomFractions.getAsDouble() / 2));
             if (priority.isUrgent()) {
                 urgentDueMillis = dueMillis;
+                // The SYNs of two extensions would take half of a metered server's retries.
+                optionalDueMillis = metered ? dueMillis + intervalMillis : optionalDueMillis;
             } else {
                 optionalDueMillis = dueMillis;
             }

@@ -6,7 +6,6 @@ import org.dunmore.weft.core.event.EventId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers 0 and 1 are metered camps without an address. Server 2 is a depot, and the others are at headquarters. */
 class RelaySearchTest {
@@ -19,9 +18,6 @@ class RelaySearchTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the idle traffic of a metered server permits too few probes for 21 relays in 60 s",
-            withExceptions = AssertionError.class)
     void campsMeetAtTheOnlyServerThatReturns() {
         for (long seed = 1; seed <= 4; seed++) {
             assertCampsMeet(seed, 90, _ -> "headquarters");
@@ -29,9 +25,6 @@ class RelaySearchTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "one rotation over 21 sites takes about 55 s of a metered server's idle traffic",
-            withExceptions = AssertionError.class)
     void campsMeetAtTheOnlyOneOfManySitesThatReturns() {
         for (long seed = 1; seed <= 4; seed++) {
             assertCampsMeet(seed, 90, index -> "depot" + index);
