@@ -91,13 +91,14 @@ final class NeighborSelector {
         distancesPending = probeCount > 0;
 
         boolean orphaned = usable.stream().allMatch(peer -> penalties.isDemoted(peer, now));
+        boolean hasOnlyCamps = parent == null && usable.stream().allMatch(topology::isAtRemoteCamp);
         DialPriority parentPriority = getParentPriority();
         if (orphaned && !failed.isEmpty()) {
             dials.prioritizePeer(failed.getFirst());
         }
         for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
             // The top server of a site must find a candidate in it before a gap starts to cross from another site.
-            boolean likelyParent = orphaned
+            boolean likelyParent = orphaned || (hasOnlyCamps && !topology.isAtRemoteCamp(candidate))
                     ? topology.getRankInSite(candidate) < RoomTopology.GATEWAY_COUNT
                     : nearCount == 0 && candidate.getDistanceClass() == 0;
             if (likelyParent || topology.getRankInSite(candidate) < 2 * RoomTopology.GATEWAY_COUNT) {
@@ -108,9 +109,11 @@ final class NeighborSelector {
         boolean healing = peers.isHealing();
         usable.sort(Comparator.comparing((Peer peer) -> penalties.isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
+                // Otherwise the neighbors are at different sites, one of which may survive a cut.
+                .thenComparing(peer -> healing && topology.isAtRemoteCamp(peer))
                 .thenComparingInt(topology::getRankInSite)
                 .thenComparing(penalties::wasDemoted)
-                .thenComparing(peer -> peer.isShared() && topology.isAtCamp(peer))
+                .thenComparing(topology::isAtRemoteCamp)
                 .thenComparingInt(this::getPathCost)
                 // In a heal, working links are not exchanged for equal ones, whose handshakes would delay the gaps.
                 .thenComparing(peer -> healing && !peer.isConnected()));
@@ -123,6 +126,10 @@ final class NeighborSelector {
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
+            if (topology.isAtRemoteCamp(neighbor) && peers.isHealing()) {
+                // Camps rank last, and their uplinks have no room for handshakes now.
+                break;
+            }
             dials.requestConnection(neighbor, lazyPriority);
             if (!neighbor.isConnected() && neighbor.isOverWan()) {
                 // Every room gets its first lazy link before any gets a second.

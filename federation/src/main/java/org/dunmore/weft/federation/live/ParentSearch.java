@@ -11,6 +11,7 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.ConnectionPlanner;
 import org.dunmore.weft.federation.peer.DialPriority;
 import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.reconcile.RoomReplica;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.Ping;
@@ -25,6 +26,7 @@ final class ParentSearch {
     private static final int MAX_FAILOVER_DIALS = 6;
 
     private final RoomReplica replica;
+    private final PeerManager peers;
     private final DialRequests dials;
     private final RoomTopology topology;
     private final NeighborSelector selector;
@@ -38,11 +40,13 @@ final class ParentSearch {
 
     ParentSearch(
             RoomReplica replica,
+            PeerManager peers,
             DialRequests dials,
             RoomTopology topology,
             NeighborSelector selector,
             RelayPenalties penalties) {
         this.replica = replica;
+        this.peers = peers;
         this.dials = dials;
         this.topology = topology;
         this.selector = selector;
@@ -93,6 +97,7 @@ final class ParentSearch {
             if (peer.isConnected()
                     && !peer.isOverdue()
                     && !awaitsTopOfSite(peer, now)
+                    && !awaitsLargerSite(peer, now)
                     && (!peer.isShared() || farAllowed || connecting.contains(peer))) {
                 return peer;
             }
@@ -102,6 +107,7 @@ final class ParentSearch {
             boolean isAwaitedTop = topology.getRankInSite(neighbor) == 0
                     && connecting.stream().allMatch(peer -> awaitsTopOfSite(peer, now));
             if (!connecting.contains(neighbor)
+                    && !awaitsLargerSite(neighbor, now)
                     && (!neighbor.isShared() || (farAllowed && (connecting.isEmpty() || overdue || isAwaitedTop)))) {
                 connecting.add(neighbor);
                 connectingSinceMillis = now;
@@ -171,6 +177,21 @@ final class ParentSearch {
                 && selector.getParentPriority() != DialPriority.GAP
                 && candidate.hasQueuedSince(candidate.getReachableSinceMillis());
         return (yields ? QUEUED_TIMEOUT_FACTOR : 1) * candidate.getHandshakePeriodMillis();
+    }
+
+    /** A parent at a camp would pass the room's gap through its uplink, so in a heal every other candidate must fail first. */
+    private boolean awaitsLargerSite(Peer peer, long now) {
+        return topology.isAtRemoteCamp(peer) && peers.isHealing()
+                && topology.getCandidates().stream()
+                        .anyMatch(candidate -> !topology.isAtRemoteCamp(candidate) && mayRespond(candidate, now));
+    }
+
+    private boolean mayRespond(Peer candidate, long now) {
+        return topology.getRankInSite(candidate) < RoomTopology.GATEWAY_COUNT
+                && (!candidate.isUnreachable() || peers.getPlanner().hasFailedBeforeHeal(candidate))
+                && !isLate(candidate)
+                && !replica.isSuspended(candidate)
+                && !penalties.isDemoted(candidate, now);
     }
 
     /** Only the top member of a site knows which of the site's links are in use, so it gets time to answer too. */

@@ -61,7 +61,7 @@ final class ParentSelector {
         this.topology = topology;
         this.penalties = penalties;
         selector = new NeighborSelector(replica, peers, dials, topology, penalties);
-        search = new ParentSearch(replica, dials, topology, selector, penalties);
+        search = new ParentSearch(replica, peers, dials, topology, selector, penalties);
         saturation = new SaturationDetector(replica);
     }
 
@@ -199,7 +199,7 @@ final class ParentSelector {
                 .filter(peer -> demoted && peer.isConnected() && !penalties.isDemoted(peer, now))
                 .findFirst()
                 .orElse(neighbors.isEmpty() ? current : neighbors.getFirst());
-        if (demoted && !penalties.isDemoted(preferred, now)) {
+        if ((demoted && !penalties.isDemoted(preferred, now)) || avoidsCampUplink(current, preferred)) {
             dials.requestConnection(preferred, DialPriority.REQUIRED);
         }
         Connection connection = preferred.getConnection();
@@ -227,7 +227,10 @@ final class ParentSelector {
                 ? Failure.DEMOTED
                 : preferred.equals(lastSilentParent) ? Failure.SILENT : Failure.NONE;
 
-        boolean hasBetterPath = (current.isShared() && topology.isAtCamp(current) && !topology.isAtCamp(preferred))
+        if (failure == Failure.NONE && avoidsCampUplink(current, preferred)) {
+            return true;
+        }
+        boolean hasBetterPath = avoidsCampUplink(current, preferred)
                 || selector.getPathCost(preferred) < selector.getPathCost(current)
                 || topology.getRankInSite(preferred) < topology.getRankInSite(current);
         return switch (ParentExchange.decideExchange(
@@ -238,8 +241,14 @@ final class ParentSelector {
         };
     }
 
+    /** A gap that {@code current} relayed would cross its uplink, which costs more than the packs that an exchange discards. */
+    private boolean avoidsCampUplink(Peer current, Peer preferred) {
+        return topology.isAtRemoteCamp(current) && !topology.isAtRemoteCamp(preferred) && !penalties.wasDemoted(preferred);
+    }
+
     private boolean isIdle(Peer current, long now) {
         return !requireNonNull(current.getConnection()).isChunking()
+                && !(topology.crossesCampUplink(current) && peers.isHealing())
                 && !replica.isReceiving()
                 && !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS;

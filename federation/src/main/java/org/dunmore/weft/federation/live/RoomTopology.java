@@ -94,6 +94,13 @@ final class RoomTopology {
         return remoteSites;
     }
 
+    /** Returns those of {@link #getRemoteSites} that may add a link to this server's site. Two camps add none to each other. */
+    List<List<Peer>> listContactSites() {
+        return isAtCamp(self)
+                ? remoteSites.stream().filter(site -> !isAtCamp(site.getFirst())).toList()
+                : remoteSites;
+    }
+
     /** Returns how many reachable members of this server's site rank above it and are not demoted. */
     int getSiteRank() {
         return siteRank;
@@ -107,6 +114,10 @@ final class RoomTopology {
     /** Returns whether the path to {@code peer} crosses the uplink of a camp. */
     boolean crossesCampUplink(Peer peer) {
         return peer.isShared() && (isAtCamp(self) || isAtCamp(peer));
+    }
+
+    boolean isAtRemoteCamp(Peer peer) {
+        return peer.isShared() && isAtCamp(peer);
     }
 
     boolean isAtCamp(Peer member) {

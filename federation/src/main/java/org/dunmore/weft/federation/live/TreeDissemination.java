@@ -85,7 +85,7 @@ public final class TreeDissemination implements Dissemination {
         directDelivery.detectFailure(now);
         long nextMillis = selector.updateSelection(now);
         boolean contactsLinked = contacts.updateContacts(
-                getSiteRank() < RoomTopology.GATEWAY_COUNT && !metered ? topology.getRemoteSites() : List.of(),
+                getSiteRank() < RoomTopology.GATEWAY_COUNT && !metered ? topology.listContactSites() : List.of(),
                 getSiteRank(),
                 replica.getRoom(),
                 replica.isLargeGapPending(),
@@ -201,10 +201,11 @@ public final class TreeDissemination implements Dissemination {
         return topology.getRankInSite(peer);
     }
 
+    /** The uplink of a camp is the thinnest link, and has its own gaps to carry. */
     @Override
-    public boolean comparesLinks() {
+    public boolean mayAddLink(Peer peer) {
         int siteCount = topology.getRemoteSites().size();
-        return siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered;
+        return siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered && !topology.isAtRemoteCamp(peer);
     }
 
     /** Any member can win with an event that it has shown to nobody else, so only this server's own choices count. */

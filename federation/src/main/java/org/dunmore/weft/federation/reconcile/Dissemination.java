@@ -38,8 +38,8 @@ public interface Dissemination {
     /** Returns how many members of its own site rank above {@code peer}, or 0 if it is not at another site. */
     int getRankInSite(Peer peer);
 
-    /** Returns whether this server may try the links to several sites for one gap, on behalf of its own site. */
-    boolean comparesLinks();
+    /** Returns whether this server may add the link from {@code peer} to those that carry a gap, on behalf of its own site. */
+    boolean mayAddLink(Peer peer);
 
     /** Records that {@code winner} delivered events that the tree had not delivered in time. */
     void recordLateTree(Peer winner);

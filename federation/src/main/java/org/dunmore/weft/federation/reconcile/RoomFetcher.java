@@ -134,7 +134,7 @@ final class RoomFetcher implements Subscription.Listener {
         if (!peer.isShared()
                 || !peer.isOverWan()
                 || peer.isMetered()
-                || !tree.comparesLinks()
+                || !tree.mayAddLink(peer)
                 || !requireNonNull(peer.getConnection()).hasFeature(RangeRequest.FEATURE)) {
             return false;
         }
