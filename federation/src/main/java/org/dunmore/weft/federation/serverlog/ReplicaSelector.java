@@ -64,7 +64,7 @@ final class ReplicaSelector {
 
     /** Returns the new selection, which keeps those of {@code incumbents} that work. */
     Set<Peer> selectPeers(Set<Peer> incumbents) {
-        long timeoutMillis = incumbents.stream().anyMatch(peer -> isWorking(peer, URGENT_STALL_TIMEOUT_MILLIS))
+        long timeoutMillis = incumbents.stream().anyMatch(peer -> isWorking(peer, URGENT_STALL_TIMEOUT_MILLIS) || isBehindFullLink(peer))
                 ? STALL_TIMEOUT_MILLIS
                 : URGENT_STALL_TIMEOUT_MILLIS;
         long failedDialMillis = incumbents.stream()
@@ -112,11 +112,20 @@ final class ReplicaSelector {
         Connection connection = peer.getConnection();
         return peer.getDistanceClass() >= 0
                 && !peer.isUnreachable()
+                && !(peer.isShared() && connection != null && connection.isLate())
                 && (!peer.isShared()
                         || failedDialMillis == Scheduler.NEVER
                         || (connection != null
                                 && connection.getOpenedMillis() < failedDialMillis
                                 && connection.wasHeardSince(failedDialMillis)));
+    }
+
+    /** Writes yield to the gaps on such a link, and each substitute would take a whole copy through it. */
+    private static boolean isBehindFullLink(Peer peer) {
+        Connection connection = peer.getConnection();
+        return connection != null
+                && !connection.isOverdue()
+                && (connection.isLinkBusy() || connection.getBatchIntervalMillis() > 0);
     }
 
     /** A metered link carries a log only if that has no other replica. */
