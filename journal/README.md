@@ -35,6 +35,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [blocked-pairs](blocked-pairs.md): Relays for servers that have addresses but cannot reach each other.
 - [link-scheduler](link-scheduler.md): Scheduling one link among the connections that share it.
 - [link-window](link-window.md): A camp's downlink beside its full uplink.
+- [camp-uplinks](camp-uplinks.md): What else crossed a camp's uplink in a heal, and the rules that keep it off.
 - [slow-links](slow-links.md): Filling a slow link at once, and dense packs.
 - [text-model](text-model.md): A text model across the packs of a gap.
 - [control-bytes](control-bytes.md): Batches and short IDs for control messages.

@@ -8,7 +8,7 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 /** The frames of one connection that wait for a grant which no gap needs. On a LAN they wait for nothing. */
 public final class BackgroundQueue implements OutboundWork {
     /** The first frame then leaves without a grant, so that neither a long heal nor a peer can stop the queue. */
-    static final long MAX_WAIT_MILLIS = 10_000;
+    static final long MAX_WAIT_MILLIS = 30_000;
 
     private static final int SEND_COST = 30;
 

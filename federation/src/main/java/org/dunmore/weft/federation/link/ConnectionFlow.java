@@ -76,14 +76,22 @@ final class ConnectionFlow implements LinkScheduler.Flow {
     void recordDelivered(int peerClockMillis, int packetRoundTripMillis) {
         HeldGrant held = removeOldest(sentGrants);
         Grant grant = held.grant;
-        QueueDelayMeter.Delays delays = delayMeter.measureExchange(
-                grant.sentMillis, peerClockMillis, links.scheduler.getNow(), endpoint.getMinRoundTripMillis());
+        long now = links.scheduler.getNow();
+        LinkDelays linkDelays = held.link.delays;
+        int minRoundTripMillis = endpoint.isOwnSiteSmaller()
+                ? linkDelays.recordMinRoundTrip(endpoint.getMinRoundTripMillis())
+                : endpoint.getMinRoundTripMillis();
+        QueueDelayMeter.Delays delays =
+                delayMeter.measureExchange(grant.sentMillis, peerClockMillis, now, minRoundTripMillis);
         long queueMillis = !inbound && endpoint.isOwnSiteSmaller()
                 ? delays.getMaxOutboundMillis()
                 : delays.estimateQueueMillis(inbound);
         long roundTripMillis = packetRoundTripMillis > 0 && grant.flowBytes >= MIN_PACKET_SAMPLE_BYTES
                 ? Math.clamp(packetRoundTripMillis, delays.minRoundTripMillis(), delays.roundTripMillis())
                 : delays.roundTripMillis();
+        if (endpoint.isOwnSiteSmaller()) {
+            linkDelays.recordOutboundQueue(delays.getMaxOutboundMillis(), roundTripMillis, now);
+        }
         boolean followsGrant = grant.issuedMillis == lastDeliveredIssueMillis;
         lastDeliveredIssueMillis = grant.issuedMillis;
         undeliveredBytes -= grant.byteCount;
@@ -97,7 +105,7 @@ final class ConnectionFlow implements LinkScheduler.Flow {
                         roundTripMillis,
                         delays.minRoundTripMillis(),
                         queueMillis,
-                        inbound ? links.getOutboundQueueMillis(endpoint.getLinkName()) : 0,
+                        inbound ? linkDelays.getOutboundQueueMillis(now) : 0,
                         links.countBusySchedulers(inbound)));
     }
 

@@ -129,9 +129,8 @@ final class DelayWindow {
                 && now - estimates.getLast().millis < getGrantTimeoutMillis();
     }
 
-    /** Returns the least queue delay of about the last round trip. */
-    long getQueueMillis() {
-        return estimates.stream().mapToLong(Estimate::queueMillis).min().orElse(0);
+    boolean exceedsTarget(long queueMillis) {
+        return queueMillis > targetMillis;
     }
 
     /** Returns the age at which a grant probably waits for a retransmission. */
@@ -211,6 +210,12 @@ final class DelayWindow {
             double gain = isLinkEmpty ? 2 : starting ? LATE_STARTUP_GAIN : Math.min(2, 1 + 2 * deviation);
             // The grants of a silent peer count as in flight, but have left the link.
             double usedBytes = Math.min(sample.inFlightBytes, sample.deliveredBytes + MIN_CURRENT_ROUND_TRIP_BYTES);
+            if (exceedsTarget(sample.reverseQueueMillis)) {
+                // Each packet behind a lost one is acknowledged by itself, so an overshoot also costs the other
+                // direction.
+                usedBytes = Math.min(usedBytes, sample.deliveredBytes);
+                gain = Math.min(gain, LATE_STARTUP_GAIN);
+            }
             long estimateBytes = (long) (usedBytes * gain) + incrementBytes;
             return Math.max(windowBytes, Math.max(estimateBytes, estimateFromBurst(sample)));
         }

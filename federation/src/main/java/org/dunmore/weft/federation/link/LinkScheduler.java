@@ -57,7 +57,10 @@ final class LinkScheduler {
         }
     }
 
+    final LinkDelays delays;
+
     private final Scheduler scheduler;
+    private final boolean inbound;
     private final DelayWindow window;
     private final Alarm alarm;
 
@@ -73,8 +76,10 @@ final class LinkScheduler {
     private double nextGrantMillis;
     private long lastGrantMillis;
 
-    LinkScheduler(Scheduler scheduler, int backlogBytes) {
+    LinkScheduler(Scheduler scheduler, int backlogBytes, LinkDelays delays, boolean inbound) {
         this.scheduler = scheduler;
+        this.delays = delays;
+        this.inbound = inbound;
         lastGrantMillis = scheduler.getNow();
         window = new DelayWindow(backlogBytes, lastGrantMillis);
         alarm = new Alarm(scheduler, this::issueGrants);
@@ -86,10 +91,6 @@ final class LinkScheduler {
 
     double getBytesPerSecond() {
         return window.getBytesPerSecond();
-    }
-
-    long getQueueMillis() {
-        return window.getQueueMillis();
     }
 
     boolean isBusy() {
@@ -141,14 +142,11 @@ final class LinkScheduler {
         // Many late grants show that the link drops packets, and their retransmissions would add to new grants.
         lateGrants.removeIf(grant -> now - grant.issuedMillis >= LATE_GRANT_TIMEOUT_COUNT * timeoutMillis);
         long lateBytes = lateGrants.stream().mapToLong(grant -> grant.byteCount).sum();
-        long maxUndeliveredBytes =
-                window.hasStandingQueue(now) ? windowBytes : (MAX_FLOW_WINDOW_COUNT + 1L) * windowBytes;
+        boolean hasStandingQueue =
+                window.hasStandingQueue(now) || (!inbound && window.exceedsTarget(delays.getOutboundQueueMillis(now)));
+        long maxUndeliveredBytes = hasStandingQueue ? windowBytes : (MAX_FLOW_WINDOW_COUNT + 1L) * windowBytes;
         while (inFlightBytes < Math.min(windowBytes, maxUndeliveredBytes - lateBytes)) {
-            // The socket of a flow with a late grant may be repairing a loss, and would then hold further bytes back.
-            Flow flow = selectFlow(windowBytes, now - timeoutMillis);
-            if (flow == null || flow.getPriority() >= OutboundWork.BACKGROUND) {
-                flow = selectFlow(windowBytes, Scheduler.DISTANT_PAST);
-            }
+            Flow flow = selectFlow(windowBytes, timeoutMillis, now);
             if (flow == null) {
                 return;
             }
@@ -171,6 +169,23 @@ final class LinkScheduler {
             flow.acceptGrant(this, grant);
         }
         alarm.wakeAt((inFlightGrants.isEmpty() ? now : inFlightGrants.getFirst().issuedMillis) + timeoutMillis);
+    }
+
+    /**
+     * Prefers a gap without a late grant, since a socket that repairs a loss holds further bytes back. Beside a busy uplink it
+     * first takes one without any grant: each packet that follows a lost one on its connection is acknowledged by itself.
+     */
+    private @Nullable Flow selectFlow(long windowBytes, long timeoutMillis, long now) {
+        boolean spreadsGrants = inbound && window.exceedsTarget(2 * delays.getOutboundQueueMillis(now));
+        Flow flow = spreadsGrants ? selectFlow(windowBytes, now) : null;
+        if (!hasGap(flow)) {
+            flow = selectFlow(windowBytes, now - timeoutMillis);
+        }
+        return hasGap(flow) ? flow : selectFlow(windowBytes, Scheduler.DISTANT_PAST);
+    }
+
+    private static boolean hasGap(@Nullable Flow flow) {
+        return flow != null && flow.getPriority() < OutboundWork.BACKGROUND;
     }
 
     /** Selects among the flows whose undelivered grants were all issued after {@code minGrantMillis}. */

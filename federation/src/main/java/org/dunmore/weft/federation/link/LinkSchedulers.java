@@ -35,12 +35,6 @@ public final class LinkSchedulers {
         return link != null && link.isBusy();
     }
 
-    /** Returns the outbound queue delay of a link, or 0 unless this server's own transfers measure it. */
-    long getOutboundQueueMillis(String linkName) {
-        LinkScheduler link = schedulers.get(new Key(linkName, false));
-        return link == null || !link.isBusy() ? 0 : link.getQueueMillis();
-    }
-
     /** Returns to or from how many sites transfers are running, and at least 1. They may all share one uplink. */
     int countBusySchedulers(boolean inbound) {
         return (int) Math.max(
@@ -57,7 +51,9 @@ public final class LinkSchedulers {
         LinkScheduler link = schedulers.get(key);
         if (link == null || isIdle(link)) {
             schedulers.values().removeIf(this::isIdle);
-            link = new LinkScheduler(scheduler, backlogBytes);
+            LinkScheduler reverse = schedulers.get(new Key(linkName, !inbound));
+            link = new LinkScheduler(
+                    scheduler, backlogBytes, reverse == null ? new LinkDelays() : reverse.delays, inbound);
             schedulers.put(key, link);
         }
         return link;

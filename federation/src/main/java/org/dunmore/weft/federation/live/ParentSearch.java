@@ -181,7 +181,8 @@ final class ParentSearch {
 
     /** A parent at a camp would pass the room's gap through its uplink, so in a heal every other candidate must fail first. */
     private boolean awaitsLargerSite(Peer peer, long now) {
-        return topology.isAtRemoteCamp(peer) && peers.isHealing()
+        return topology.isAtRemoteCamp(peer)
+                && peers.isHealing()
                 && topology.getCandidates().stream()
                         .anyMatch(candidate -> !topology.isAtRemoteCamp(candidate) && mayRespond(candidate, now));
     }

@@ -243,7 +243,9 @@ final class ParentSelector {
 
     /** A gap that {@code current} relayed would cross its uplink, which costs more than the packs that an exchange discards. */
     private boolean avoidsCampUplink(Peer current, Peer preferred) {
-        return topology.isAtRemoteCamp(current) && !topology.isAtRemoteCamp(preferred) && !penalties.wasDemoted(preferred);
+        return topology.isAtRemoteCamp(current)
+                && !topology.isAtRemoteCamp(preferred)
+                && !penalties.wasDemoted(preferred);
     }
 
     private boolean isIdle(Peer current, long now) {

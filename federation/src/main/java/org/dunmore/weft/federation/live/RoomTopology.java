@@ -97,7 +97,9 @@ final class RoomTopology {
     /** Returns those of {@link #getRemoteSites} that may add a link to this server's site. Two camps add none to each other. */
     List<List<Peer>> listContactSites() {
         return isAtCamp(self)
-                ? remoteSites.stream().filter(site -> !isAtCamp(site.getFirst())).toList()
+                ? remoteSites.stream()
+                        .filter(site -> !isAtCamp(site.getFirst()))
+                        .toList()
                 : remoteSites;
     }
 

@@ -48,6 +48,9 @@ public final class Connection {
     /** A flood costs each server about 250 KB before it is refused, so this keeps it to 50 kB/s for a site. */
     private static final int WAN_REFUSAL_FACTOR = 5;
 
+    /** Two packets. */
+    private static final int MAX_UNANSWERED_BYTES = 2800;
+
     private static final int MAX_TREE_HOP_COUNT = 8;
 
     private static final int ROOM_ALLOWANCE_COST = 2500;
@@ -135,6 +138,7 @@ public final class Connection {
     private final BulkSender sender;
     private final BulkReceiver receiver;
     private long sentBytes;
+    private long sentBytesWhenHeard;
     private boolean open = true;
     private boolean reading = true;
     private long overheadAllowance;
@@ -216,6 +220,23 @@ public final class Connection {
     /** Returns the round trip with its present queue. */
     public long getExpectedRoundTripMillis() {
         return peer.path.getExpectedRoundTripMillis(scheduler.getNow());
+    }
+
+    /**
+     * Returns whether several packets have no response, on a camp's uplink or for longer than an empty link needs. Further
+     * events then wait for grants. A socket would take all that a cut holds up, and send it at once when the link returns.
+     */
+    public boolean hasUnansweredBacklog() {
+        long dueMillis = scheduler.getNow()
+                - ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS
+                - peer.path.getUncongestedRoundTripMillis();
+        return peer.isOverWan()
+                && sentBytes - sentBytesWhenHeard > MAX_UNANSWERED_BYTES
+                && (getUnansweredSinceMillis() < dueMillis || leavesCamp());
+    }
+
+    private boolean leavesCamp() {
+        return owner.getOwnSiteSize() <= SiteMap.MAX_CAMP_SIZE && owner.getSiteSize(peer) > SiteMap.MAX_CAMP_SIZE;
     }
 
     public boolean awaitsPong() {
@@ -498,6 +519,7 @@ public final class Connection {
 
     void recordReceived(Message message, int frameBytes) {
         liveness.recordReceived(message, frameBytes);
+        sentBytesWhenHeard = sentBytes;
         if (message instanceof Ping && writeWindow.acceptsResponses() && liveness.tryAcquirePong()) {
             sendMessage(new Pong(true));
         } else if (message instanceof Busy busy && busy.streamId() == Busy.ALL_STREAMS) {
@@ -515,6 +537,7 @@ public final class Connection {
 
     void recordPartialFrame() {
         liveness.recordPartialFrame();
+        sentBytesWhenHeard = sentBytes;
         lastPartialFrameMillis = liveness.getLastHeardMillis();
     }
 

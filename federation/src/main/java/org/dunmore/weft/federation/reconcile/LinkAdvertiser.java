@@ -168,12 +168,12 @@ final class LinkAdvertiser {
         return Scheduler.NEVER;
     }
 
-    /** A tree's own links must reveal a withheld event soon, even on a link that an attacker fills. */
+    /** A lazy link must reveal a withheld event soon, even on a link that an attacker fills. */
     private long getCongestionDelayMillis(Connection current) {
         long delay = CONGESTED_ANNOUNCE_FACTOR * current.getCongestionMillis();
-        return link.getMode() == LinkMode.NONE || inboundStreams.isGapReported(null)
+        return !isLazy() || inboundStreams.isGapReported(null)
                 ? delay
-                : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS);
+                : Math.min(delay, MAX_CONGESTION_DELAY_MILLIS + 2L * current.getBatchIntervalMillis());
     }
 
     /** An eager link without a stream to the peer works as a lazy one. */

@@ -242,6 +242,7 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Returns whether the unsent events are new ones, as opposed to a gap that this server holds or passes on. */
     private boolean isFollowing() {
         return caughtUp
+                && !connection.hasUnansweredBacklog()
                 && getFirstRange() == null
                 && !GapSize.isLarge(room, cursor)
                 && local.getNow() - fetchScheduler.getLastGapPackMillis()

@@ -64,7 +64,8 @@ final class ReplicaSelector {
 
     /** Returns the new selection, which keeps those of {@code incumbents} that work. */
     Set<Peer> selectPeers(Set<Peer> incumbents) {
-        long timeoutMillis = incumbents.stream().anyMatch(peer -> isWorking(peer, URGENT_STALL_TIMEOUT_MILLIS) || isBehindFullLink(peer))
+        long timeoutMillis = incumbents.stream()
+                        .anyMatch(peer -> isWorking(peer, URGENT_STALL_TIMEOUT_MILLIS) || isBehindFullLink(peer))
                 ? STALL_TIMEOUT_MILLIS
                 : URGENT_STALL_TIMEOUT_MILLIS;
         long failedDialMillis = incumbents.stream()

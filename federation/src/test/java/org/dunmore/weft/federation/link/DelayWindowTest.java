@@ -66,6 +66,7 @@ class DelayWindowTest {
             a full queue limits the deliveries       | 20000     | 10000     | 900   | 600  | 0       | 1      | 11190
             a current round trip does double         | 100000    | 100000    | 900   | 600  | 0       | 1      | 200690
             lost retransmissions halve               | 100000    | 100000    | 1300  | 600  | 0       | 1      | 50690
+            beside a full uplink, deliveries count   | 100000    | 50000     | 0     | 1100 | 500     | 1      | 70690
             a full uplink does not shrink a downlink | 100000    | 100000    | 900   | 1100 | 500     | 1      | 105690
             windows to several sites share the gain  | 1000      | 1000      | 250   | 850  | 0       | 3      | 1230
             """)

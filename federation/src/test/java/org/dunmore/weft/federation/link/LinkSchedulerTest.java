@@ -10,7 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The initial window has four grants. */
 class LinkSchedulerTest {
     private final ManualClock clock = new ManualClock();
-    private final LinkScheduler link = new LinkScheduler(clock.scheduler, Integer.MAX_VALUE);
+    private final LinkDelays delays = new LinkDelays();
+    private final LinkScheduler link = new LinkScheduler(clock.scheduler, Integer.MAX_VALUE, delays, false);
     private final StringBuilder grantedNames = new StringBuilder();
 
     /** A flow whose grants are never delivered. */
@@ -78,6 +79,38 @@ class LinkSchedulerTest {
         link.requestGrants(new SilentFlow('a', 900_000));
         clock.runUntil(4000);
         assertThat(grantedNames).hasToString("xxxxaaaa");
+    }
+
+    @Test
+    void lateGrantsKeepTheWindowWhileTheOtherDirectionMeasuresAQueue() {
+        link.requestGrants(new SilentFlow('x', 900_000));
+        recordOutboundQueue();
+
+        clock.runUntil(4000);
+
+        assertThat(grantedNames).hasToString("xxxx");
+    }
+
+    @Test
+    void downlinkBesideABusyUplinkServesAnIdleConnectionFirst() {
+        LinkScheduler downlink = new LinkScheduler(clock.scheduler, Integer.MAX_VALUE, delays, true);
+        downlink.requestGrants(new SilentFlow('x', 13_800));
+        SilentFlow busyFlow = new SilentFlow('a', 100_000);
+        busyFlow.oldestGrantMillis = 1000;
+        downlink.requestGrants(busyFlow);
+        downlink.requestGrants(new SilentFlow('b', 900_000));
+        recordOutboundQueue();
+
+        clock.runUntil(4000);
+
+        assertThat(grantedNames).hasToString("xxxxbbbb");
+    }
+
+    private void recordOutboundQueue() {
+        delays.recordMinRoundTrip(1000);
+        for (int index = 0; index < 3; index++) {
+            delays.recordOutboundQueue(2000, 3000, 0);
+        }
     }
 
     @Test

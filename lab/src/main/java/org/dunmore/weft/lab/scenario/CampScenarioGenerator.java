@@ -153,7 +153,8 @@ final class CampScenarioGenerator extends GeneratedScenario {
         List<Population.Room> rooms = getScenario().population().rooms();
         for (String roomClass : List.of("team", "sector")) {
             if (rooms.stream()
-                    .noneMatch(room -> room.className().equals(roomClass) && !Collections.disjoint(room.servers(), servers))) {
+                    .noneMatch(room ->
+                            room.className().equals(roomClass) && !Collections.disjoint(room.servers(), servers))) {
                 continue;
             }
             addStep("fill")

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 class NarrowbandTest {
     /** Runs {@code narrowband-12} at half its rate, with a smaller gap, and stops at the first late seed. */
     @Test
-    @ExpectedToFail(value = "some seeds take up to 190 s, for a bound of 130 s", withExceptions = AssertionError.class)
     void healsOverSixteenKilobitsWithinTheSlowLinkBound() throws IOException {
         ObjectNode source = (ObjectNode)
                 ScenarioParser.readScenario(Path.of("..", "scenarios", "dissemination", "narrowband-12.json"))
