@@ -21,6 +21,6 @@ The tips are deferrable writes of the server log, so that a busy bridge puts no 
 
 ## Measured
 
-`interop/benchmark_alerts.py 200000`, with matrix-appservice, at a load average of 40 to 60: 200,050 events in 11.1 s and none twice, beside a heal of 0.8 s.
+`interop/benchmark_alerts.py 200000`, with matrix-appservice, at a load average of 40 to 70: 200,000 events in 11.1, 14.9, 9.4, 17.1 and 17.2 s and none twice, beside heals of 0.8 to 1.7 s.
 
 Not solved: a message whose redaction is in a later pack of the same gap can leave in full. Holding a room while events are pending would let any peer stop the bridge by announcing a gap.

@@ -73,3 +73,13 @@ Of 300 seeds, 2 kept a queue forever: the origin's disk was full when the receip
 | On a chain of four sites, each key arrived 3 s after its event | A wait of 3 s at each site is harmless | No wait for an unreachable destination: key and event both take 3 s. The first key after the cut still takes 30 s. The heal above then took 80 s with 1.9 copies, in one run that also had other changes |
 
 The losses that these tests left open are in [keys-after-data-loss.md](keys-after-data-loss.md).
+
+## Element Web
+
+Element Web 1.12.38 ran in Chromium against two servers, with its sample configuration and all other hosts blocked. Logins, the verification of a second device, a chat across a heal and a first chat in a split needed no change of the key endpoints.
+
+| Found | Cause and change |
+|---|---|
+| The invite dialog took 10 s to offer a user beyond a split | It waits for `/profile`. That now fails after 2 s if the server is unreachable |
+| The other side could not load an image | An encrypted event cites no upload in clear. That was fixed separately, and the image then loaded |
+| After a successful verification, Element asked for one again | The script had clicked "Got it" before the secrets arrived, and Element checks only once. No change |

@@ -22,4 +22,12 @@ Only the chosen options were built.
 | An invite rang twice | It arrives from the inviter and in the log. Both paths now share one record |
 | Redacted names reached the gateway, and also sliding sync and `/hierarchy` | `ShownEvent.body` keeps the content until its erasure. They now read `getVisibleBody` |
 
-Open: a live mention in a room whose gap is still being scanned waits for that scan. The effect of pushers on the time of a heal has not been measured.
+## A live mention behind a gap
+
+The scan of a gap is paced during a catch-up, and a mention behind it waited. `LiveEvents` now remembers the ranges of small appends, and their highlights are scanned first. The remembered set is in memory, so a crash can repeat one.
+The first version did that for every backlog of over 64 events. It then sent a gap's last mention before its first, because the last pack was small too. It now applies only in a catch-up or behind 16,384 events.
+
+In a heal of 200,000 events over loopback, at a load average of 40 to 70, the slowest live mention took 1.13 and 0.82 s before, and 0.28, 0.25 and 0.78 s after. That heal lasts only a second.
+The long wait on a slow link was not measured, because the kernel lacked the queueing discipline that I tried; `PushTest` stops the clock in a catch-up instead.
+
+The effect of pushers on the time of a heal has not been measured.

@@ -1,11 +1,12 @@
 package org.dunmore.weft.server.client;
 
-import org.dunmore.weft.core.store.Table;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class UserRoomRecordingTest {
     private static final int ROOM_COUNT = 200;
@@ -18,7 +19,10 @@ class UserRoomRecordingTest {
         ApiFixture.User user = server.registerUser("amal");
         IntStream.range(0, ROOM_COUNT).forEach(_ -> user.createRoom("{}"));
 
-        user.post("/_matrix/client/unstable/org.matrix.simplified_msc3575/sync", "{'lists':{'all':{'ranges':[[0,19]],'timeline_limit':1}}}").assertOk();
+        user.post(
+                        "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync",
+                        "{'lists':{'all':{'ranges':[[0,19]],'timeline_limit':1}}}")
+                .assertOk();
 
         assertThat(countRecordedRooms()).isGreaterThanOrEqualTo(20);
         while (countRecordedRooms() < ROOM_COUNT) {
@@ -27,6 +31,8 @@ class UserRoomRecordingTest {
     }
 
     private int countRecordedRooms() {
-        return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.listKeys(Table.USER_ROOMS.createKey()).size())).join();
+        return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(
+                        server.store.listKeys(Table.USER_ROOMS.createKey()).size()))
+                .join();
     }
 }
