@@ -72,7 +72,7 @@ class SoleArchiveTest {
 
         fixture.restartServer(3, server -> configureArchives(server, ARCHIVE_INDEX, SPARE_ARCHIVE_INDEX));
         simulation.runFor(5000);
-        simulation.awaitResult(startRound(3, Long.MAX_VALUE));
+        runRound(3);
 
         assertThat(countStubs(3)).isGreaterThan(2500);
     }
@@ -129,20 +129,24 @@ class SoleArchiveTest {
                 0));
     }
 
-    /** Returns the server's running round, if it has one. */
-    private CompletableFuture<EvictionReport> startRound(int index, long targetBytes) {
+    /** Does nothing while the server's last round is running. */
+    private void startRound(int index, long targetBytes) {
         ServerProcess process = fixture.getServer(index).getProcess();
         process.runTask(() -> rounds.compute(
                 index,
                 (_, last) -> last != null && !last.isDone()
                         ? last
                         : process.getArchives().evictHistory(targetBytes, EvictedHistory.SEGMENT_LENGTH)));
-        return rounds.get(index);
+    }
+
+    private void runRound(int index) {
+        startRound(index, Long.MAX_VALUE);
+        simulation.awaitResult(rounds.get(index));
     }
 
     private void evictOnEachMember() {
         rounds.values().forEach(simulation::awaitResult);
-        IntStream.of(MEMBER_INDEXES).forEach(index -> simulation.awaitResult(startRound(index, Long.MAX_VALUE)));
+        IntStream.of(MEMBER_INDEXES).forEach(this::runRound);
     }
 
     private long countStubs(int index) {
