@@ -44,9 +44,10 @@ public final class FairQueue {
         return entries.isEmpty();
     }
 
-    /** Runs slices until they have cost {@code budget} or no work remains. */
-    public void runSlices(long budget) {
-        for (long spent = 0; spent < budget && !entries.isEmpty(); ) {
+    /** Runs slices until they have cost {@code budget} or no work remains, and returns their cost. */
+    public long runSlices(long budget) {
+        long spent = 0;
+        while (spent < budget && !entries.isEmpty()) {
             Entry entry = entries.remove();
             virtualTime = entry.startCost;
             Worker worker = entry.workerSupplier.get();
@@ -61,5 +62,6 @@ public final class FairQueue {
                 activateAccount(entry.account, entry.workerSupplier);
             }
         }
+        return spent;
     }
 }

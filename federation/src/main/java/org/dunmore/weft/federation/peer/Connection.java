@@ -51,8 +51,6 @@ public final class Connection {
     /** Two packets. */
     private static final int MAX_UNANSWERED_BYTES = 2800;
 
-    private static final int MAX_TREE_HOP_COUNT = 8;
-
     private static final int ROOM_ALLOWANCE_COST = 2500;
     private static final int ROOM_ALLOWANCE_BYTES = 1000;
 
@@ -299,9 +297,8 @@ public final class Connection {
         return Math.max(liveness.getCongestionMillis(), getBatchIntervalMillis());
     }
 
-    /** Returns how much longer an event takes through a tree of servers that are as short of CPU time as this one. */
     long getOverloadDelayMillis() {
-        return MAX_TREE_HOP_COUNT * scheduler.getOverloadMillis();
+        return scheduler.getOverloadDelayMillis();
     }
 
     /** Proposes a {@link BatchInterval} with the next frame. */

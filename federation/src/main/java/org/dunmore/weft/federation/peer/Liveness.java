@@ -272,19 +272,21 @@ final class Liveness {
             return;
         }
         long now = scheduler.getNow();
+        // The peers of an overloaded server often share its machine, and replacing them would add to its load.
+        long overloadMillis = scheduler.getOverloadDelayMillis();
         long graceEndMillis = scheduler.getLastStallEndMillis() + STALL_GRACE_MILLIS;
         if (now >= responseDeadline && responseDeadline - requestMillis < MAX_RESPONSE_MILLIS) {
             responseDeadline = Math.max(responseDeadline, graceEndMillis);
         }
-        if (reading && now >= responseDeadline) {
+        if (reading && now >= responseDeadline + overloadMillis) {
             listener.onTimeout(now - requestMillis);
             return;
         }
-        if (reading && now >= Math.max(getFirstDeadline(), graceEndMillis)) {
+        if (reading && now >= Math.max(getFirstDeadline() + overloadMillis, graceEndMillis)) {
             late = true;
             lateDeadline = Scheduler.NEVER;
             pongDeadline = Scheduler.NEVER;
-            if (now >= overdueDeadline) {
+            if (now >= overdueDeadline + overloadMillis) {
                 overdueDeadline = Scheduler.NEVER;
                 overdue = true;
             }
@@ -294,7 +296,8 @@ final class Liveness {
             listener.onAcknowledgementDue();
         }
         if (reading) {
-            alarm.wakeAt(Math.min(Math.max(getFirstDeadline(), graceEndMillis), responseDeadline));
+            alarm.wakeAt(Math.min(
+                    Math.max(getFirstDeadline() + overloadMillis, graceEndMillis), responseDeadline + overloadMillis));
         } else {
             // The peer's unread frames expect responses too.
             scheduleAcknowledgement();

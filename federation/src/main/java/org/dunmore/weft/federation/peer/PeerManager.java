@@ -39,7 +39,8 @@ public final class PeerManager {
     private static final int MESSAGE_COST = 10;
 
     private static final int CONNECTION_COST = 20_000;
-    private static final long SLICE_BUDGET = 2000;
+    private static final long OUTBOUND_BUDGET = 4 * InboundScheduler.SLICE_BUDGET;
+
     /** A smaller pack probably holds live events, which may not have crossed a WAN. */
     private static final int MIN_GAP_PACK_BYTES = 8192;
 
@@ -83,8 +84,7 @@ public final class PeerManager {
     private final FeaturePredictor featurePredictor = new FeaturePredictor();
     private final DirectoryLinks directoryLinks;
     private final Long2ObjectLinkedOpenHashMap<Connection> connections = new Long2ObjectLinkedOpenHashMap<>();
-    private final FairQueue inboundQueue = new FairQueue();
-    private final FairQueue gapQueue = new FairQueue();
+    private final InboundScheduler inbound;
     private final FairQueue outboundQueue = new FairQueue();
     private final Connection.Owner connectionOwner = new ConnectionOwner();
     private final List<Runnable> storageListeners = new ArrayList<>();
@@ -97,6 +97,7 @@ public final class PeerManager {
         this.context = context;
         this.listener = listener;
         scheduler = context.scheduler();
+        inbound = new InboundScheduler(scheduler);
         linkSchedulers = new LinkSchedulers(scheduler);
         directory = new Directory(context, new DirectoryListener());
         sites = new SiteMap(context.getServerName());
@@ -250,18 +251,16 @@ public final class PeerManager {
         storageListeners.add(storageListener);
     }
 
-    /** Gaps and all other input have a budget each, so neither starves the other, however many peers send it. */
     public void runInboundWork() {
-        inboundQueue.runSlices(SLICE_BUDGET);
-        gapQueue.runSlices(SLICE_BUDGET);
+        inbound.runTurns();
     }
 
     public void runOutboundWork() {
-        outboundQueue.runSlices(4 * SLICE_BUDGET);
+        outboundQueue.runSlices(OUTBOUND_BUDGET);
     }
 
     public boolean hasWork() {
-        return !inboundQueue.isEmpty() || !gapQueue.isEmpty() || !outboundQueue.isEmpty();
+        return inbound.hasWork() || !outboundQueue.isEmpty();
     }
 
     /** Returns whether a peer has just come back or a gap is arriving. Links and neighbors may then be overloaded. */
@@ -492,12 +491,12 @@ public final class PeerManager {
 
         @Override
         public FairQueue getInboundQueue() {
-            return inboundQueue;
+            return inbound.liveQueue;
         }
 
         @Override
         public FairQueue getGapQueue() {
-            return gapQueue;
+            return inbound.gapQueue;
         }
 
         @Override

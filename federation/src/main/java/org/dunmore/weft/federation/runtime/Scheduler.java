@@ -23,6 +23,9 @@ public final class Scheduler {
     /** Six hops at this send interval stay below the usual time after which an announced event counts as withheld. */
     public static final long MAX_ORDINARY_SEND_MILLIS = 100;
 
+    /** The hops of a large room's tree. */
+    private static final int OVERLOAD_DELAY_FACTOR = 8;
+
     /** A timer that runs this late shows that the process was paused or short of CPU. */
     private static final long STALL_MILLIS = 400;
 
@@ -121,6 +124,11 @@ public final class Scheduler {
      */
     public long getOverloadMillis() {
         return Math.max(0, sendIntervalMillis - MAX_ORDINARY_SEND_MILLIS);
+    }
+
+    /** Returns how much later events and responses arrive from servers that are as short of CPU time as this one. */
+    public long getOverloadDelayMillis() {
+        return OVERLOAD_DELAY_FACTOR * getOverloadMillis();
     }
 
     public void setSendIntervalMillis(long millis) {

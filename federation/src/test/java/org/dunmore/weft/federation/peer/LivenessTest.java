@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The deadlines of a connection whose peer is 600 ms away and silent. */
 class LivenessTest implements TimeSource, Liveness.Listener {
     private long now;
+    private long sendIntervalMillis;
 
     @Test
     void pingIsOverdueWithoutTheAcknowledgementDelay() {
@@ -24,6 +25,13 @@ class LivenessTest implements TimeSource, Liveness.Listener {
     @Test
     void serverReadsItsSocketsAfterAStallBeforeAResponseIsOverdue() {
         assertThat(measureOverdueMillis(new Message.Ping(), 2000)).isBetween(2800L, 2900L);
+    }
+
+    @Test
+    void overloadedServerWaitsLongerForAResponse() {
+        sendIntervalMillis = 500;
+
+        assertThat(measureOverdueMillis(new Message.Ping(), 0)).isEqualTo(900 + 3200);
     }
 
     @ParameterizedTest
@@ -53,6 +61,7 @@ class LivenessTest implements TimeSource, Liveness.Listener {
         PathEstimator path = new PathEstimator();
         path.recordRoundTrip(600, false, now);
         Liveness liveness = new Liveness(scheduler, path, new ResponseTimeout(path, 0, now), this);
+        scheduler.setSendIntervalMillis(sendIntervalMillis);
         liveness.recordSent(message);
         now += stallMillis;
         while (!liveness.isOverdue()) {

@@ -54,8 +54,12 @@ public final class PollInterval {
     /** Stays below the time within which a peer expects an acknowledgement. */
     private static final long MAX_SEND_MILLIS = 500;
 
+    /** For this many samples after its own catch-up, about 20 s, a starved loop leaves the CPU to the heal of its machine's other servers. */
+    private static final int HEAL_SAMPLE_COUNT = 80;
+
     private double meanWaitShare;
     private double meanRunShare;
+    private int remainingHealSampleCount;
     private long slackMillis;
     private long busyResponseMillis;
     private long nanos;
@@ -117,9 +121,12 @@ public final class PollInterval {
         clientNanos = (long) (Math.min(loadNanos, (double) SATURATED_NANOS) + starvedNanos);
         busyResponseMillis = (long) (BUSY_RESPONSE_MILLIS * Math.min(1, utilization / BUSY_UTILIZATION));
         double starvation = scaleExcess(meanWaitShare / STARVED_WAIT_SHARE, MIN_WAIT_SHARE / STARVED_WAIT_SHARE);
-        double overload = Math.max(
-                scaleExcess(meanRunShare + meanWaitShare, MIN_OVERLOAD_UTILIZATION),
-                scaleExcess(meanRunShare / (2 * MIN_OVERLOAD_RUN_SHARE), 0.5));
+        remainingHealSampleCount = catchingUp ? HEAL_SAMPLE_COUNT : Math.max(0, remainingHealSampleCount - 1);
+        double overload = remainingHealSampleCount > 0
+                ? 1
+                : Math.max(
+                        scaleExcess(meanRunShare + meanWaitShare, MIN_OVERLOAD_UTILIZATION),
+                        scaleExcess(meanRunShare / (2 * MIN_OVERLOAD_RUN_SHARE), 0.5));
         slackMillis = (long)
                 (catchingUp
                         ? CATCH_UP_SLACK_MILLIS * utilization + STARVED_SLACK_MILLIS * starvation

@@ -75,6 +75,17 @@ class PollIntervalTest implements IoHandlerContext {
     }
 
     @Test
+    void starvedLoopKeepsItsSlackForTwentySecondsAfterACatchUp() {
+        interval.recordSample(0.05, 0.6, true);
+        for (int index = 0; index < 79; index++) {
+            interval.recordSample(0.05, 0.6, false);
+        }
+        assertThat(interval.getSendIntervalMillis()).isBetween(479L, 480L);
+        interval.recordSample(0.05, 0.6, false);
+        assertThat(interval.getSendIntervalMillis()).isZero();
+    }
+
+    @Test
     void loopThatWaitsForACoreButKeepsUpHasNoSlack() {
         for (int index = 0; index < 40; index++) {
             interval.recordSample(0.15, 0.5, false);

@@ -1,0 +1,57 @@
+package org.dunmore.weft.federation.peer;
+
+import org.dunmore.weft.federation.admission.FairQueue;
+import org.dunmore.weft.federation.runtime.Scheduler;
+
+/**
+ * Gives the input of peers fixed shares of a saturated event loop: large packs take half of its time, all other input a
+ * quarter, and clients, timers and sockets the rest. See journal/live-event-cost.md.
+ */
+final class InboundScheduler {
+    /** The cost of the shortest turn of each queue. */
+    static final long SLICE_BUDGET = 2000;
+
+    // The duration of each queue's turn, as a multiple of the time for which input has waited for the loop's other
+    // work.
+    private static final int LIVE_TIME_FACTOR = 1;
+    private static final int GAP_TIME_FACTOR = 2;
+
+    /** A longer wait was a pause of the process, unless the machine is overloaded. */
+    private static final long MAX_WAIT_MILLIS = 10;
+
+    private static final long COST_PER_MILLISECOND = 1000;
+
+    final FairQueue liveQueue = new FairQueue();
+    final FairQueue gapQueue = new FairQueue();
+
+    private final Scheduler scheduler;
+
+    /** The end of the last turns, or {@link Scheduler#NEVER} if they left no work. */
+    private long waitStartMillis = Scheduler.NEVER;
+
+    InboundScheduler(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    boolean hasWork() {
+        return !liveQueue.isEmpty() || !gapQueue.isEmpty();
+    }
+
+    void runTurns() {
+        long waitMillis = waitStartMillis == Scheduler.NEVER
+                ? 0
+                : Math.min(scheduler.getNow() - waitStartMillis, MAX_WAIT_MILLIS + scheduler.getOverloadMillis());
+        runTurn(liveQueue, LIVE_TIME_FACTOR * waitMillis);
+        runTurn(gapQueue, GAP_TIME_FACTOR * waitMillis);
+        waitStartMillis = hasWork() ? scheduler.getNow() : Scheduler.NEVER;
+    }
+
+    /** The cost also ends a turn, because a simulated clock stands still within it. */
+    private void runTurn(FairQueue queue, long durationMillis) {
+        long endMillis = durationMillis == 0 ? Scheduler.DISTANT_PAST : scheduler.getNow() + durationMillis;
+        long remainingCost = durationMillis * COST_PER_MILLISECOND;
+        do {
+            remainingCost -= queue.runSlices(SLICE_BUDGET);
+        } while (remainingCost > 0 && !queue.isEmpty() && scheduler.getNow() < endMillis);
+    }
+}
