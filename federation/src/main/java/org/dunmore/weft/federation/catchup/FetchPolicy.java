@@ -11,7 +11,7 @@ public final class FetchPolicy {
     static final long MAX_BUSY_WAIT_MILLIS = 160_000;
 
     /** The least turn while a slow link is reported. A pack of 4,096 events takes this long at 200 kbit/s. */
-    private static final long SLOW_LINK_TURN_MILLIS = 10_000;
+    static final long SLOW_LINK_TURN_MILLIS = 10_000;
 
     /** A gap that needs longer may have a trickling source. */
     private static final int SLOW_PERIODS = 14;

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.catchup;
 
 import java.util.List;
+import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Relation;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Report;
 import org.dunmore.weft.federation.catchup.FetchPolicy.Situation;
@@ -18,7 +19,7 @@ public final class FetchScheduler {
      *
      * @param rank see {@link Situation#rank}
      * @param onlyPath whether no other source can be expected to deliver them
-     * @param unusedLink whether the room receives a gap from other sites, and not over the link from this peer
+     * @param unusedLink whether the room expects a gap from other sites, and not over the link from this peer
      */
     public record Candidate(
             FetchSource source,
@@ -30,7 +31,9 @@ public final class FetchScheduler {
 
     private @Nullable FetchSource lastStartedSource;
     private long lastGapPackMillis = Scheduler.DISTANT_PAST;
-    private long lastSlowFetchMillis = Scheduler.DISTANT_PAST;
+    private final Backoff slowFetchBackoff =
+            new Backoff(FetchPolicy.SLOW_LINK_TURN_MILLIS, FetchPolicy.MAX_BUSY_WAIT_MILLIS);
+    private @Nullable ReportedGap reportedGap;
     private long lastReportMillis = Scheduler.DISTANT_PAST;
     private long lastSlowReportMillis = Scheduler.DISTANT_PAST;
     private long packIntervalMillis;
@@ -42,8 +45,12 @@ public final class FetchScheduler {
         lastGapPackMillis = now;
     }
 
-    /** Records that a stream or a tree neighbor claims that a large gap is on its way, perhaps over a {@code slowLink}. */
-    public void recordGapReport(boolean slowLink, long now) {
+    /** Records that a stream or a tree neighbor claims that {@code pendingCount} events are on their way, perhaps over a {@code slowLink}. */
+    public void recordGapReport(int roomLength, int pendingCount, boolean slowLink, long now) {
+        if (reportedGap == null || now - lastReportMillis >= FetchPolicy.MAX_WAIT_MILLIS) {
+            reportedGap = new ReportedGap(roomLength, now);
+        }
+        reportedGap.recordProgress(roomLength, pendingCount, now);
         lastSlowReportMillis = slowLink ? now : lastSlowReportMillis;
         lastReportMillis = now;
     }
@@ -81,7 +88,7 @@ public final class FetchScheduler {
                 lastStartedSource = candidate.source;
                 if (reason == FetchReason.SLOW_SOURCE
                         && candidate.source.getPeer().isShared()) {
-                    lastSlowFetchMillis = now;
+                    slowFetchBackoff.recordFailure(now);
                 }
                 return;
             }
@@ -114,17 +121,25 @@ public final class FetchScheduler {
         Peer peer = candidate.source.getPeer();
         FetchTarget target = candidate.source.measureTarget(now);
         long remainingMillis = target == null ? Scheduler.NEVER : target.estimateRemainingMillis(now);
-        if (target != null
+        // A peer states its chain lengths only to a neighbor, and not again after a reconnection.
+        GapEstimate estimate = target != null || getReport(peer, now) == Report.NONE ? target : reportedGap;
+        if (estimate != null
                 && candidate.unusedLink
                 && FetchPolicy.isLinkWorthAdding(
-                        target.getMissingCount() * eventBytes, remainingMillis, peer.getPeriodMillis())) {
+                        estimate.getMissingCount() * eventBytes,
+                        estimate.estimateRemainingMillis(now),
+                        peer.getPeriodMillis())) {
             return FetchReason.UNUSED_LINK;
         }
         Situation situation = new Situation(
                 candidate.relation,
                 getReport(peer, now),
                 candidate.rank,
-                target != null,
+                target != null
+                        || (estimate != null
+                                && peer.isShared()
+                                && estimate.getMissingCount() * eventBytes >= GapSize.LARGE_BYTES
+                                && estimate.estimateRemainingMillis(now) > FetchPolicy.MAX_WAIT_MILLIS),
                 candidate.source.checkLinkBusy(now),
                 peer.getPeriodMillis(),
                 hasRecentGapPack(now) ? packIntervalMillis : 0);
@@ -144,7 +159,7 @@ public final class FetchScheduler {
         }
         return endMillis - candidate.missingSinceMillis >= FetchPolicy.getSlowTimeoutMillis(situation, remainingMillis)
                         && now - lastBusyMillis >= peer.getPeriodMillis()
-                        && (!peer.isShared() || now - lastSlowFetchMillis >= FetchPolicy.MAX_BUSY_WAIT_MILLIS)
+                        && (!peer.isShared() || now >= slowFetchBackoff.getEndMillis())
                 ? FetchReason.SLOW_SOURCE
                 : null;
     }

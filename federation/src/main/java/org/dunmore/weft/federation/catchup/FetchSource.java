@@ -97,6 +97,12 @@ public final class FetchSource {
         return current != null && current.getLastProgressMillis() > startMillis;
     }
 
+    /** Returns whether the last pack has stored events of the target, although this fetch has had a period to start. */
+    public boolean competesWithLastPack(long now) {
+        FetchTarget current = measureTarget(now);
+        return current != null && current.getLastProgressMillis() == now && now - startMillis > peer.getPeriodMillis();
+    }
+
     /** Returns how many events of the target are missing. */
     public int countMissingEvents(long now) {
         FetchTarget current = measureTarget(now);

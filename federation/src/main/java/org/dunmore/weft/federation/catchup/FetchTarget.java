@@ -9,7 +9,7 @@ import org.dunmore.weft.federation.wire.Message.ChainLength;
  * The events that a peer claims to hold, and how fast this server stores them from any source. Garbage, duplicates and
  * events that the peer lacks are no progress.
  */
-public final class FetchTarget {
+public final class FetchTarget implements GapEstimate {
     private final Room room;
     private final RateMeter goodput;
     private List<ChainLength> chainLengths;
@@ -42,7 +42,8 @@ public final class FetchTarget {
         }
     }
 
-    long getMissingCount() {
+    @Override
+    public long getMissingCount() {
         return missingCount;
     }
 
@@ -54,7 +55,8 @@ public final class FetchTarget {
         return goodput.getRatePerSecond(now);
     }
 
-    long estimateRemainingMillis(long now) {
+    @Override
+    public long estimateRemainingMillis(long now) {
         return missingCount * 1000 / Math.max(1, goodput.getRatePerSecond(now));
     }
 

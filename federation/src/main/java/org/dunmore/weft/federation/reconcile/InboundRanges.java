@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.reconcile;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.federation.admission.RateMeter;
@@ -11,7 +12,6 @@ import org.dunmore.weft.federation.wire.Message.ChainLength;
 import org.dunmore.weft.federation.wire.Message.RangeAction;
 import org.dunmore.weft.federation.wire.Message.RangeEnd;
 import org.dunmore.weft.federation.wire.Message.RangeRequest;
-import org.jspecify.annotations.Nullable;
 
 /** The subscriber's end of one stream's ranges: what it has requested, what the source owes, and how fast that arrives. */
 final class InboundRanges {
@@ -27,6 +27,9 @@ final class InboundRanges {
         /** Nothing. */
         PAUSED
     }
+
+    /** The response to a request with {@code action}. Its events have arrived once {@code finalDeliveredCount} have. */
+    record Response(RangeAction action, RangeEnd message, long finalDeliveredCount) {}
 
     private final LocalRoom local;
     private final Connection connection;
@@ -45,13 +48,18 @@ final class InboundRanges {
     private double deliveredCount;
     private int backlogCount;
     private long requestMillis = Scheduler.DISTANT_PAST;
-    private int unansweredCount;
-    private @Nullable RangeEnd response;
+    private final ArrayDeque<RangeAction> unansweredActions = new ArrayDeque<>(0);
+
+    /** The smoothed time from a request to its response. */
+    private long responseMillis;
+
+    private final ArrayDeque<Response> responses = new ArrayDeque<>(0);
 
     InboundRanges(LocalRoom local, Connection connection, int streamId) {
         this.local = local;
         this.connection = connection;
         this.streamId = streamId;
+        responseMillis = 3L * connection.getPeer().getMinRoundTripMillis() / 2;
     }
 
     Mode getMode() {
@@ -75,22 +83,31 @@ final class InboundRanges {
             case PAUSE -> Mode.PAUSED;
             case FOLLOW -> Mode.FOLLOWING;
         };
-        unansweredCount += mode == Mode.BOUNDED ? 1 : 0;
+        if (mode == Mode.BOUNDED) {
+            unansweredActions.add(action);
+        } else {
+            responses.clear();
+        }
         requestMillis = local.getNow();
-        response = null;
         claimed.addChains(start);
         connection.sendMessage(new RangeRequest(local.room().getId(), streamId, action, eventCount, start, end));
     }
 
-    void recordEnd(RangeEnd end) {
+    /** The source has yet to send {@code partialCount} events of a pack that it has begun. */
+    void recordEnd(RangeEnd end, double partialCount) {
         setBacklogCount(end.backlogCount());
         if (!end.isResponse()) {
             return;
         }
-        if (unansweredCount == 0) {
+        RangeAction action = unansweredActions.poll();
+        if (action == null) {
             throw new MalformedDataException("stream " + streamId + " has no unanswered range request");
         }
-        response = --unansweredCount == 0 ? end : null;
+        owedCount = end.unsentCount() + partialCount;
+        if (mode == Mode.BOUNDED) {
+            responses.add(new Response(action, end, Math.round(deliveredCount + owedCount)));
+        }
+        responseMillis = awaitsResponse() ? responseMillis : (responseMillis + getWaitMillis()) / 2;
         claimed.addChains(end.end());
     }
 
@@ -111,20 +128,27 @@ final class InboundRanges {
         backlogCount = mode == Mode.FOLLOWING ? pendingCount : backlogCount;
     }
 
-    void setOwedCount(double eventCount) {
-        owedCount = eventCount;
+    int getBacklogCount() {
+        return backlogCount;
     }
 
-    /** Returns the response to the last request, once. */
-    @Nullable
-    RangeEnd pollResponse() {
-        RangeEnd end = response;
-        response = null;
-        return end;
+    long getOwedCount() {
+        return Math.round(owedCount);
+    }
+
+    /** Returns the responses since the last call. */
+    List<Response> takeResponses() {
+        List<Response> taken = List.copyOf(responses);
+        responses.clear();
+        return taken;
     }
 
     boolean awaitsResponse() {
-        return unansweredCount > 0;
+        return !unansweredActions.isEmpty();
+    }
+
+    boolean awaitsReassignment() {
+        return unansweredActions.contains(RangeAction.REASSIGN);
     }
 
     long getRequestMillis() {
@@ -136,20 +160,28 @@ final class InboundRanges {
         return ChainVector.fromRoom(local.room()).countMissing(claimed.toList()) == 0;
     }
 
-    /** Other sources have been assigned {@code assignedCount} events since the last response, probably of this backlog. */
-    RangeScheduler.Source describeSource(long assignedCount) {
+    /** Other sources have been assigned {@code assignedCount} events since the last response, probably of this backlog, and send {@code relievedCount} of the owed ones. */
+    RangeScheduler.Source describeSource(long assignedCount, int requestedCount, long relievedCount, int creditCount) {
         advanceClock();
+        long unassignedCount = backlogCount == 0 || relievedCount > 0 ? 0 : Math.max(1, backlogCount - assignedCount);
         return new RangeScheduler.Source(
                 rate.getRatePerSecond(owingMillis) / RATE_SCALE,
-                connection.getPeer().getMinRoundTripMillis(),
+                Math.max(responseMillis, awaitsResponse() ? getWaitMillis() : 0),
                 Math.round(deliveredCount),
-                Math.round(owedCount),
-                backlogCount == 0 ? 0 : Math.max(1, backlogCount - assignedCount));
+                Math.max(0, getOwedCount() - relievedCount),
+                Math.min(requestedCount, Math.max(1, unassignedCount)),
+                unassignedCount,
+                creditCount);
+    }
+
+    /** Returns the age of the last request. One above a period shows an outage, which says nothing about the next. */
+    private long getWaitMillis() {
+        return Math.min(local.getNow() - requestMillis, connection.getPeer().getHandshakePeriodMillis());
     }
 
     private void advanceClock() {
         boolean owesEvents = mode == Mode.FOLLOWING ? backlogCount > 0 : Math.round(owedCount) > 0;
-        owingMillis += owesEvents || unansweredCount > 0 ? local.getNow() - clockMillis : 0;
+        owingMillis += owesEvents || awaitsResponse() ? local.getNow() - clockMillis : 0;
         clockMillis = local.getNow();
     }
 }

@@ -243,13 +243,13 @@ final class InboundStream implements Connection.StreamWorker, PackSource {
     }
 
     void receiveRangeEnd(RangeEnd end) {
-        ranges.recordEnd(end);
+        ranges.recordEnd(
+                end,
+                partialPack == null
+                        ? 0
+                        : (1 - (double) partialPack.size() / partialPackLength)
+                                * PackCodec.readEventCount(partialPack.getBuffer()));
         if (end.isResponse()) {
-            double partialCount = partialPack == null
-                    ? 0
-                    : (1 - (double) partialPack.size() / partialPackLength)
-                            * PackCodec.readEventCount(partialPack.getBuffer());
-            ranges.setOwedCount(end.unsentCount() + partialCount);
             timer.wakeAt(local.getNow());
         }
     }

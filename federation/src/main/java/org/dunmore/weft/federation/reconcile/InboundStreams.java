@@ -101,6 +101,13 @@ final class InboundStreams {
         return streams.stream().filter(this::deliversRemoteGap).toList();
     }
 
+    /** Returns the streams from other sites, or else from this one, whose peers claim that a large gap is on its way. */
+    List<InboundStream> listReportingStreams(boolean remote) {
+        return streams.stream()
+                .filter(stream -> stream.link.getPeer().isShared() == remote && stream.reportsGap())
+                .toList();
+    }
+
     /** Returns whether the source of a gap has stopped responding. It is pinged whenever it pauses. */
     boolean isSilent(Connection source) {
         long timeoutMillis = 3 * UpdateTimer.BUSY_INTERVAL_MILLIS

@@ -53,11 +53,8 @@ final class OutboundRanges {
 
     private final ArrayDeque<Range> ranges = new ArrayDeque<>();
 
-    /** How many events reassigned ranges may still have: twice those that were skipped for other sources. */
+    /** Twice the events that were skipped for other sources, less the reassigned ones. At 0 or less, no event is repeated. */
     private long reassignableCount;
-
-    /** The positions of the events of all ranges, which a reassigned range need not repeat. */
-    private final BitSet promisedPositions = new BitSet();
 
     private long scannedRowCount;
 
@@ -77,10 +74,7 @@ final class OutboundRanges {
             case NEXT -> addNextRange(request.eventCount());
             case REASSIGN ->
                 addReassignedRange(ChainVector.fromList(request.start()), ChainVector.fromList(request.end()));
-            case PAUSE -> {
-                ranges.clear();
-                promisedPositions.clear();
-            }
+            case PAUSE -> ranges.clear();
             case FOLLOW -> {}
         }
         ranges.removeIf(range -> range.unsentCount == 0);
@@ -127,53 +121,77 @@ final class OutboundRanges {
         for (int index = 0; index < room.getChains().getBranchCount(); index++) {
             target.addPrefix(index, room.getChains().getBranch(index).getHeadSequence());
         }
-        ranges.add(scanRange(holdings.getEvents().createCopy(), target, eventCount));
+        EventSet held = holdings.getEvents().createCopy();
+        ranges.add(selectRange(held, target, eventCount));
     }
 
     private void addReassignedRange(ChainVector start, ChainVector end) {
         EventSet held = reassignableCount > 0
                 ? holdings.copyEventsWithin(start)
                 : holdings.getEvents().createCopy();
-        int maxCount = reassignableCount > 0 ? (int) Math.min(reassignableCount, MAX_SCANNED_ROWS) : MAX_SCANNED_ROWS;
         EventSet target = held.createCopy();
         for (Origin origin : holdings.listUnforkedOrigins()) {
             target.addPrefix(origin.getLatestBranch().getIndex(), end.getLength(origin));
         }
-        Range range = scanRange(held, target, Math.clamp(held.countMissing() - target.countMissing(), 0, maxCount));
-        reassignableCount -= Math.min(reassignableCount, range.unsentCount);
+        Range range = selectRange(held, target, held.countMissing() - target.countMissing());
+        reassignableCount -= reassignableCount > 0 ? range.unsentCount : 0;
         ranges.addFirst(range);
     }
 
-    /** Returns the range up to the first cut point after {@code eventCount} events of {@code target} that {@code held} lacks. */
-    private Range scanRange(EventSet held, EventSet target, int eventCount) {
-        int limit = local.sendLimit().getSendableLength();
-        int position = held.findFirstGapBound();
+    /**
+     * Returns a range with the first {@code eventCount} events of {@code target} that {@code held} lacks. The rows between
+     * two cut points share their signatures, so it can have further events. It has all their ancestors too, even those of
+     * another range: the subscriber imports whole packs, so two ranges that cited each other would wait forever.
+     */
+    private Range selectRange(EventSet held, EventSet target, int eventCount) {
+        int startPosition = held.findFirstGapBound();
+        BitSet citedOffsets = new BitSet();
         BitSet runs = new BitSet();
         int selectedCount = 0;
-        int remainingCount = eventCount;
-        while (position < limit && remainingCount > 0 && scannedRowCount < MAX_SCANNED_ROWS) {
-            // The rows between two cut points share their signatures, so they are sent or omitted together.
-            int startPosition = position;
-            int missingCount = 0;
-            boolean allPromised = true;
-            StoredEvent event;
-            do {
-                event = room.getEvent(position);
-                if (!held.contains(event)) {
-                    allPromised &= promisedPositions.get(position);
-                    promisedPositions.set(position);
-                    holdings.getEvents().add(event);
-                    missingCount++;
-                    remainingCount -= target.contains(event) ? 1 : 0;
-                }
-                position++;
-            } while (position < limit && !event.isCutPoint());
-            scannedRowCount += position - startPosition;
-            if (!allPromised || (missingCount == 0 && selectedCount > 0)) {
-                runs.set(startPosition, position);
-                selectedCount += missingCount;
+        List<StoredEvent> missingEvents = new ArrayList<>();
+        int runEndPosition = findEndPosition(held, target, startPosition, eventCount);
+        for (int position = runEndPosition - 1; position >= startPosition; position--) {
+            StoredEvent event = room.getEvent(position);
+            if (!held.contains(event)) {
+                missingEvents.add(event);
             }
+            if (missingEvents.isEmpty()
+                    || (position > startPosition && !room.getEvent(position - 1).isCutPoint())) {
+                continue;
+            }
+            if (missingEvents.stream()
+                    .anyMatch(missing ->
+                            target.contains(missing) || citedOffsets.get(missing.getPosition() - startPosition))) {
+                runs.set(position, runEndPosition);
+                selectedCount += missingEvents.size();
+                for (StoredEvent missing : missingEvents) {
+                    holdings.getEvents().add(missing);
+                    for (int parentPosition : missing.getParentPositions()) {
+                        if (parentPosition >= startPosition) {
+                            citedOffsets.set(parentPosition - startPosition);
+                        }
+                    }
+                }
+            }
+            missingEvents.clear();
+            runEndPosition = position;
         }
         return new Range(held, runs, selectedCount);
+    }
+
+    /** Returns the position after the first cut point that follows {@code eventCount} events of {@code target} that {@code held} lacks. */
+    private int findEndPosition(EventSet held, EventSet target, int startPosition, int eventCount) {
+        int limit = local.sendLimit().getSendableLength();
+        int position = startPosition;
+        int remainingCount = eventCount;
+        boolean followsCutPoint = true;
+        while (position < limit
+                && (!followsCutPoint || (remainingCount > 0 && position - startPosition < MAX_SCANNED_ROWS))) {
+            StoredEvent event = room.getEvent(position++);
+            remainingCount -= !held.contains(event) && target.contains(event) ? 1 : 0;
+            followsCutPoint = event.isCutPoint();
+        }
+        scannedRowCount += 2L * (position - startPosition);
+        return position;
     }
 }

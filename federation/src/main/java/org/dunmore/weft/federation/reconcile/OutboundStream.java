@@ -94,6 +94,9 @@ final class OutboundStream implements Connection.StreamWorker {
     /** Whether the next pack needs evicted history, which is being fetched. */
     private boolean awaitsArchive;
 
+    /** The events of the pack that is being encoded, or whose first chunk waits for a grant. */
+    private int unstartedCount;
+
     private int pendingOffset;
     private int pendingBacklogCount;
     private boolean acceptsModel;
@@ -177,7 +180,7 @@ final class OutboundStream implements Connection.StreamWorker {
             response = new RangeEnd(
                     request.streamId(),
                     true,
-                    ranges.getUnsentCount(),
+                    ranges.getUnsentCount() + unstartedCount,
                     awaitsRangeRequest() ? holdings.getEvents().countMissing() : 0,
                     ranges.listEnd(ChainVector.fromList(rangeRequest.start())));
         }
@@ -450,6 +453,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 cursor = followPosition;
             }
         }
+        unstartedCount = pendingPack == null ? 0 : PackCodec.readEventCount(pendingPack);
         if (pendingPack != null && isLive()) {
             pendingPack = LivePackCodec.shortenPack(pendingPack, room);
         }
@@ -604,6 +608,7 @@ final class OutboundStream implements Connection.StreamWorker {
                 pendingOffset,
                 Arrays.copyOfRange(bytes, pendingOffset, end)));
         pendingOffset = end;
+        unstartedCount = 0;
         if (end == bytes.length) {
             pendingPack = null;
             connection.finishChunking(this);

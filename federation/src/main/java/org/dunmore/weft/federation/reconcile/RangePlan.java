@@ -1,17 +1,20 @@
 package org.dunmore.weft.federation.reconcile;
 
-import java.util.ArrayDeque;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
-import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.catchup.RangeScheduler;
 import org.dunmore.weft.federation.catchup.RangeScheduler.Source;
 import org.dunmore.weft.federation.reconcile.InboundRanges.Mode;
+import org.dunmore.weft.federation.reconcile.InboundRanges.Response;
+import org.dunmore.weft.federation.reconcile.OpenRanges.Range;
 import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.Message.ChainLength;
 import org.dunmore.weft.federation.wire.Message.RangeAction;
@@ -27,44 +30,41 @@ final class RangePlan {
     /** A source is late after this much silence, or after a request has been unanswered for this long. */
     private static final int TIMEOUT_PERIODS = 2;
 
-    /** A range whose events are not all stored. */
-    private static final class Range {
-        final List<ChainLength> end;
+    /** After this many reassignments, the rest of a range exists only at its first source, if at all. */
+    private static final int MAX_REASSIGNMENTS = 2;
 
-        /** A source that has delivered more events than this without completing the range has stated a false end. */
-        long deliveredLimit;
+    /** What the plan has asked of one source. Offsets are values of {@link #assignedCount}. */
+    private static final class Share {
+        /** The offset at its last response. */
+        long responseOffset;
 
-        InboundStream stream;
-        long assignedMillis;
-        boolean reassigned;
+        /** The size of its unanswered request, or 0. */
+        int requestedCount;
 
-        Range(List<ChainLength> end, long deliveredLimit, InboundStream stream, long assignedMillis) {
-            this.deliveredLimit = deliveredLimit;
-            this.end = end;
-            this.stream = stream;
-            this.assignedMillis = assignedMillis;
+        /** How many of the last events that it owes another source sends too. */
+        long relievedCount;
+
+        Share(long responseOffset) {
+            this.responseOffset = responseOffset;
         }
     }
 
     private final LocalRoom local;
     private final InboundStreams streams;
+    private final OpenRanges openRanges;
+    private final List<Range> ranges;
 
-    /** In the order of their import: the events of a range may cite those of each earlier one. */
-    private final ArrayDeque<Range> ranges = new ArrayDeque<>(0);
-
-    /** The sources, by the age of their last request, each with the value of {@link #assignedCount} at its response. */
-    private final SequencedMap<InboundStream, Long> sources = new LinkedHashMap<>(0);
+    private final SequencedMap<InboundStream, Share> sources = new LinkedHashMap<>(0);
 
     private long assignedCount;
     private boolean anyReassigned;
     private long retriedMillis = Scheduler.DISTANT_PAST;
 
-    /** The stream whose response will end the newest range. */
-    private @Nullable InboundStream requestedStream;
-
     RangePlan(LocalRoom local, InboundStreams streams) {
         this.local = local;
         this.streams = streams;
+        openRanges = new OpenRanges(local);
+        ranges = openRanges.getRanges();
     }
 
     /** Sends the requests that are due, and returns whether a gap is being divided. */
@@ -73,33 +73,35 @@ final class RangePlan {
         if (sources.isEmpty() && ranges.isEmpty()) {
             return false;
         }
-        ChainVector stored = ChainVector.fromRoom(local.room());
-        acceptResponse(now);
-        Range formerFirst = ranges.peek();
-        ranges.removeIf(range -> stored.countMissing(range.end) == 0);
+        List.copyOf(sources.keySet()).forEach(stream -> acceptResponses(stream, now));
+        Range formerFirst = getFirstRange();
+        openRanges.removeEmptyRanges();
         if (anyReassigned && retriedMillis <= streams.getLastRangeImportMillis()) {
             // A reassigned range may cite the later ranges of its new source.
             retriedMillis = now;
             streams.listStreams().forEach(InboundStream::retryDeferredItems);
         }
-        if (Objects.equals(formerFirst, ranges.peek()) && formerFirst != null) {
-            checkFirstRange(formerFirst, stored, lastStallMillis, now);
+        if (formerFirst != null && formerFirst.equals(getFirstRange())) {
+            checkFirstRange(formerFirst, lastStallMillis, now);
         }
-        if (sources.isEmpty() || (requestedStream == null && isGapStored())) {
+        reassignLostRanges();
+        if (sources.isEmpty() || isGapStored()) {
             endPlan();
-        } else if (requestedStream == null && ranges.size() < RangeScheduler.MAX_OPEN_RANGES) {
+        } else if (ranges.size() < RangeScheduler.MAX_OPEN_RANGES) {
+            relieveLastSource();
             requestNextRange();
         }
-        Range first = ranges.peek();
         for (InboundStream stream : streams.listStreams()) {
-            boolean awaitsOtherSource =
-                    ranges.stream().anyMatch(range -> range.reassigned || !range.stream.equals(stream));
-            stream.setAwaitsEarlierRange(awaitsOtherSource && sources.containsKey(stream));
-            if (!Objects.equals(formerFirst, first)) {
+            stream.setAwaitsEarlierRange(openRanges.awaitsOtherSource(stream) && sources.containsKey(stream));
+            if (!Objects.equals(formerFirst, getFirstRange())) {
                 stream.retryDeferredItems();
             }
         }
         return !sources.isEmpty();
+    }
+
+    private @Nullable Range getFirstRange() {
+        return ranges.isEmpty() ? null : ranges.getFirst();
     }
 
     /** Adds the streams that would send the same gap as another, and removes those that have failed. */
@@ -121,10 +123,12 @@ final class RangePlan {
         sources.keySet().removeIf(stream -> !isUsable(stream));
         for (InboundStream stream : gapStreams.reversed()) {
             if (!sources.containsKey(stream) && (gapStreams.size() > 1 || stream.ranges.getMode() == Mode.BOUNDED)) {
-                sources.putFirst(stream, assignedCount);
+                // Its backlog includes the open ranges.
+                long openCount =
+                        ranges.stream().mapToLong(openRanges::countEvents).sum();
+                sources.putFirst(stream, new Share(assignedCount - openCount));
             }
         }
-        requestedStream = sources.containsKey(requestedStream) ? requestedStream : null;
     }
 
     private boolean isUsable(InboundStream stream) {
@@ -135,116 +139,213 @@ final class RangePlan {
         return now - sinceMillis > TIMEOUT_PERIODS * stream.link.getPeer().getPeriodMillis();
     }
 
-    private void acceptResponse(long now) {
-        InboundStream stream = requestedStream;
-        RangeEnd response = stream == null ? null : stream.ranges.pollResponse();
-        if (stream == null || response == null) {
-            return;
+    private void acceptResponses(InboundStream stream, long now) {
+        Share share = requireNonNull(sources.get(stream));
+        for (Response response : stream.ranges.takeResponses()) {
+            RangeEnd message = response.message();
+            if (response.action() == RangeAction.NEXT) {
+                assignedCount += openRanges.computeAssignedEvents().countMissing(message.end());
+                ranges.add(new Range(message.end(), assignedCount, stream, now, response.finalDeliveredCount()));
+                share.responseOffset = assignedCount;
+            } else {
+                // A reassigned range delays the source's others, and its backlog excludes all that precede it.
+                ranges.stream().filter(range -> range.stream.equals(stream)).forEach(range -> {
+                    range.finalDeliveredCount = response.finalDeliveredCount();
+                    share.responseOffset = Math.max(share.responseOffset, range.endOffset);
+                });
+            }
+            if (response.action() == RangeAction.NEXT
+                    && message.end().isEmpty()
+                    && message.backlogCount() > 0
+                    && sources.size() > 1) {
+                // The backlog consists of forked chains, which cannot be divided, or does not exist.
+                removeSource(stream);
+                return;
+            }
         }
-        requestedStream = null;
-        assignedCount += computeAssignedEvents().countMissing(response.end());
-        sources.putLast(stream, assignedCount);
-        Source source = describeSource(stream);
-        ranges.add(new Range(
-                response.end(), source.deliveredCount() + source.owedCount() + getMinRangeCount(), stream, now));
-        if (response.end().isEmpty() && response.backlogCount() > 0 && sources.size() > 1) {
-            // The backlog consists of forked chains, which cannot be divided, or does not exist.
-            removeSource(stream);
-        }
-    }
-
-    private ChainVector computeAssignedEvents() {
-        ChainVector assigned = ChainVector.fromRoom(local.room());
-        ranges.forEach(range -> assigned.addChains(range.end));
-        return assigned;
+        share.requestedCount = stream.ranges.awaitsResponse() ? share.requestedCount : 0;
+        share.relievedCount = stream.ranges.getOwedCount() > 0 ? share.relievedCount : 0;
     }
 
     /** Reassigns {@code range} if it is late. Only the first range delays the import. */
-    private void checkFirstRange(Range range, ChainVector stored, long lastStallMillis, long now) {
+    private void checkFirstRange(Range range, long lastStallMillis, long now) {
         InboundStream stream = range.stream;
         if (stream.hasQueuedItems()) {
             return;
         }
         Source source = describeSource(stream);
-        boolean usable = sources.containsKey(stream);
-        if (usable && range.reassigned && source.owedCount() == 0 && !stream.ranges.awaitsResponse()) {
-            // The rest exists only at the first source, if at all.
-            ranges.remove();
+        long periodMillis = stream.link.getPeer().getPeriodMillis();
+        long activeMillis = Math.max(Math.max(range.assignedMillis, lastStallMillis), stream.getIdleSinceMillis());
+        boolean isSource = sources.containsKey(stream);
+        boolean deliveredRange = source.deliveredCount() - getMinRangeCount() > range.finalDeliveredCount
+                || (stream.ranges.getOwedCount() == 0 && now - activeMillis > periodMillis / 2);
+        boolean incomplete = !isSource || (deliveredRange && !stream.ranges.awaitsReassignment());
+        InboundStream alternative = selectAlternative(range);
+        if (isSource && incomplete && (alternative == null || range.reassignmentCount >= MAX_REASSIGNMENTS)) {
+            ranges.removeFirst();
             return;
         }
-        long activeMillis = Math.max(Math.max(range.assignedMillis, lastStallMillis), stream.getIdleSinceMillis());
-        boolean failed = !usable
-                || hasTimedOut(stream, source.owedCount() == 0 ? range.assignedMillis : activeMillis, now)
-                || (!range.reassigned && source.deliveredCount() > range.deliveredLimit);
-        InboundStream alternative = sources.keySet().stream()
-                .filter(other -> !other.equals(stream))
-                .max(Comparator.comparingDouble(other -> describeSource(other).rate()))
-                .orElse(null);
         if (alternative == null) {
-            if (failed && source.owedCount() == 0) {
-                ranges.remove();
-            }
-        } else if (!alternative.equals(requestedStream)
-                && (failed
-                        || (now - range.assignedMillis > stream.link.getPeer().getPeriodMillis() / 2
-                                && RangeScheduler.isLate(source, describeSource(alternative), listSources())))) {
-            LOG.debug(
-                    "{}: reassigning a range of {} from {} to {}: {}",
-                    local.getServerName(),
-                    local.room().getId(),
-                    stream.getServerName(),
-                    alternative.getServerName(),
-                    source);
-            if (usable) {
-                removeSource(stream);
-            }
-            // The reassigned range precedes these.
-            ranges.stream()
-                    .filter(other -> other.stream.equals(alternative))
-                    .forEach(other -> other.deliveredLimit = Long.MAX_VALUE);
-            range.stream = alternative;
-            range.assignedMillis = now;
-            range.reassigned = true;
-            anyReassigned = true;
-            alternative.requestRange(RangeAction.REASSIGN, 0, stored.toList(), range.end);
+            return;
         }
+        // A source that does not complete its own range has stated a false end.
+        boolean failed = incomplete
+                ? isSource && range.reassignmentCount == 0
+                : hasTimedOut(stream, activeMillis, now)
+                        || (now - range.assignedMillis > periodMillis / 2
+                                && RangeScheduler.isLate(source, describeSource(alternative), listSources()));
+        if (failed) {
+            removeSource(stream);
+        }
+        if ((failed || incomplete) && !isLost(range)) {
+            reassignRange(range, alternative);
+        }
+    }
+
+    /** Reassigns what former sources have not delivered, from the last range on, because each precedes those before it. */
+    private void reassignLostRanges() {
+        if (sources.isEmpty()) {
+            return;
+        }
+        openRanges.mergeAdjacentRanges(this::isLost);
+        for (Range range : ranges.reversed()) {
+            if (isLost(range)) {
+                reassignRange(range, requireNonNull(selectAlternative(range)));
+            }
+        }
+    }
+
+    /** The packs that a paused stream has delivered remain, and those of a closed one do not. */
+    private boolean isLost(Range range) {
+        return !sources.containsKey(range.stream)
+                && (!streams.isOpen(range.stream)
+                        || describeSource(range.stream).deliveredCount() < range.finalDeliveredCount);
+    }
+
+    /** Returns the fastest other source, if possible one that holds the events of {@code range}. */
+    private @Nullable InboundStream selectAlternative(Range range) {
+        return sources.keySet().stream()
+                .filter(other -> !other.equals(range.stream))
+                .max(Comparator.comparing((InboundStream other) -> holdsRange(other, range))
+                        .thenComparingDouble(other -> describeSource(other).rate()))
+                .orElse(null);
+    }
+
+    /** A source that is itself receiving the gap may lack {@code range}. */
+    private boolean holdsRange(InboundStream stream, Range range) {
+        return requireNonNull(sources.get(stream)).responseOffset + stream.ranges.getBacklogCount()
+                >= range.endOffset - getMinRangeCount() / 2;
+    }
+
+    private void reassignRange(Range range, InboundStream stream) {
+        LOG.debug(
+                "{}: reassigning {} events of {} from {} to {}: {}",
+                local.getServerName(),
+                openRanges.countEvents(range),
+                local.room().getId(),
+                range.stream.getServerName(),
+                stream.getServerName(),
+                describeSource(range.stream));
+        anyReassigned = true;
+        openRanges.reassignRange(range, stream);
+    }
+
+    /** Once the whole gap is assigned, a source without work repeats the ranges that would arrive last. */
+    private void relieveLastSource() {
+        InboundStream last = Collections.max(
+                sources.keySet(),
+                Comparator.comparingDouble(stream -> describeSource(stream).estimateWorkMillis()));
+        List<Range> lastRanges = ranges.reversed().stream()
+                .dropWhile(range -> !range.stream.equals(last))
+                .takeWhile(range -> range.stream.equals(last))
+                .toList();
+        InboundStream helper = lastRanges.isEmpty()
+                        || last.ranges.awaitsResponse()
+                        || describeSource(last).backlogCount() >= getMinRangeCount()
+                ? null
+                : sources.keySet().stream()
+                        .filter(stream -> mayRelieve(stream, lastRanges.getFirst()))
+                        .max(Comparator.comparingDouble(
+                                stream -> describeSource(stream).rate()))
+                        .orElse(null);
+        if (helper == null) {
+            return;
+        }
+        List<Range> relievedRanges = lastRanges.subList(
+                0,
+                RangeScheduler.countRelievedRanges(
+                        describeSource(last),
+                        describeSource(helper),
+                        lastRanges.stream().map(openRanges::countEvents).toList()));
+        if (!relievedRanges.isEmpty()) {
+            openRanges.mergeAdjacentRanges(relievedRanges::contains);
+            requireNonNull(sources.get(last)).relievedCount += openRanges.countEvents(relievedRanges.getFirst());
+            reassignRange(relievedRanges.getFirst(), helper);
+        }
+    }
+
+    private boolean mayRelieve(InboundStream stream, Range range) {
+        Source source = describeSource(stream);
+        return !stream.link
+                        .getPeer()
+                        .getSite()
+                        .equals(range.stream.link.getPeer().getSite())
+                && !stream.ranges.awaitsResponse()
+                && requireNonNull(sources.get(stream)).relievedCount == 0
+                && source.backlogCount() < getMinRangeCount()
+                && source.estimateWorkMillis() < source.responseMillis()
+                && holdsRange(stream, range);
     }
 
     private void removeSource(InboundStream stream) {
         sources.remove(stream);
-        requestedStream = stream.equals(requestedStream) ? null : requestedStream;
         stream.listener.pauseBacklog();
     }
 
     private boolean isGapStored() {
         return ranges.isEmpty()
-                && listSources().stream().allMatch(source -> source.backlogCount() < getMinRangeCount());
+                && listSources().stream()
+                        .allMatch(source -> source.requestedCount() == 0 && source.backlogCount() < getMinRangeCount());
     }
 
     private void endPlan() {
         ranges.clear();
         anyReassigned = false;
-        List.copyOf(sources.keySet()).forEach(stream -> stream.listener.finishRanges());
+        for (InboundStream stream : List.copyOf(sources.keySet())) {
+            if (stream.ranges.getOwedCount() > 0 && requireNonNull(sources.get(stream)).relievedCount > 0) {
+                stream.listener.pauseBacklog();
+            } else {
+                stream.listener.finishRanges();
+            }
+        }
         sources.clear();
     }
 
     private void requestNextRange() {
         RangeScheduler.Assignment assignment = RangeScheduler.selectRange(listSources(), getMinRangeCount());
-        if (assignment != null) {
-            InboundStream stream = List.copyOf(sources.keySet()).get(assignment.sourceIndex());
-            LOG.debug(
-                    "{}: requesting {} events of {} from {}: {}",
-                    local.getServerName(),
-                    assignment.eventCount(),
-                    local.room().getId(),
-                    stream.getServerName(),
-                    describeSource(stream));
-            requestedStream = stream;
-            stream.requestRange(
-                    RangeAction.NEXT,
-                    assignment.eventCount(),
-                    computeAssignedEvents().toList(),
-                    List.of());
+        if (assignment == null) {
+            return;
+        }
+        InboundStream stream = List.copyOf(sources.keySet()).get(assignment.sourceIndex());
+        Source source = describeSource(stream);
+        int eventCount = assignment.eventCount();
+        if (stream.ranges.getMode() == Mode.FOLLOWING && ranges.isEmpty()) {
+            eventCount = Math.max(
+                    eventCount, RangeScheduler.computeFirstRangeSize(source.backlogCount(), getMinRangeCount()));
+        }
+        LOG.debug(
+                "{}: requesting {} events of {} from {}: {}",
+                local.getServerName(),
+                eventCount,
+                local.room().getId(),
+                stream.getServerName(),
+                source);
+        requireNonNull(sources.get(stream)).requestedCount = eventCount;
+        // Only whole ranges can be reassigned. Consecutive requests to one source need not wait for their responses.
+        List<ChainLength> start = openRanges.computeAssignedEvents().toList();
+        int rangeCount = RangeScheduler.countRanges(source, eventCount, getMinRangeCount());
+        for (int index = 0; index < rangeCount; index++) {
+            stream.requestRange(RangeAction.NEXT, Math.ceilDiv(eventCount, rangeCount), start, List.of());
         }
     }
 
@@ -257,6 +358,11 @@ final class RangePlan {
     }
 
     private Source describeSource(InboundStream stream) {
-        return stream.ranges.describeSource(assignedCount - sources.getOrDefault(stream, assignedCount));
+        Share share = sources.getOrDefault(stream, new Share(assignedCount));
+        return stream.ranges.describeSource(
+                assignedCount - share.responseOffset,
+                share.requestedCount,
+                share.relievedCount,
+                stream.getWindowBytes() / streams.getEventBytes());
     }
 }

@@ -13,6 +13,7 @@ import org.dunmore.weft.federation.catchup.FetchReason;
 import org.dunmore.weft.federation.catchup.FetchScheduler;
 import org.dunmore.weft.federation.catchup.FetchScheduler.Candidate;
 import org.dunmore.weft.federation.catchup.FetchSource;
+import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.catchup.RangeScheduler;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
@@ -34,6 +35,9 @@ final class RoomFetcher implements Subscription.Listener {
     /** With more, the round trip is short or the queue long. */
     private static final long MAX_ROUND_TRIPS_PER_PERIOD = 10;
 
+    /** With this {@link #remoteLeadBytes}, this server and no other supplies its site. */
+    private static final int SUPPLIER_LEAD_BYTES = 8 * GapSize.LARGE_BYTES;
+
     private final RangePlan plan;
     private final FetchScheduler scheduler;
     private final Dissemination tree;
@@ -45,6 +49,9 @@ final class RoomFetcher implements Subscription.Listener {
     private @Nullable Peer lastGapSource;
     private @Nullable Peer lastParent;
     private long parentSinceMillis;
+
+    /** How many more bytes of the present gap have come from other sites than from servers of this one. */
+    private long remoteLeadBytes;
 
     RoomFetcher(
             FetchScheduler scheduler,
@@ -65,7 +72,14 @@ final class RoomFetcher implements Subscription.Listener {
     boolean updateFetches(
             Collection<RoomLink> links, long lastStallMillis, long lastBusyMillis, boolean gapReported, long now) {
         if (gapReported) {
-            scheduler.recordGapReport(streams.isSlowLinkReported(null), now);
+            scheduler.recordGapReport(
+                    local.room().getLength(),
+                    streams.getPendingEventCount(null),
+                    streams.isSlowLinkReported(null),
+                    now);
+        }
+        if (remoteLeadBytes != 0 && streams.listRemoteGapStreams().isEmpty()) {
+            remoteLeadBytes = 0;
         }
         updateParent(links, now);
         List<Candidate> candidates = new ArrayList<>();
@@ -114,14 +128,14 @@ final class RoomFetcher implements Subscription.Listener {
         boolean soleContact = peer.isSoleContact()
                 && relation.compareTo(Relation.CONNECTED) < 0
                 && (!gapReported || source.getFailureCount() == 0);
-        boolean usable = source.hasTarget() && relation != Relation.ON_PROBATION && !peer.isOverdue();
+        boolean usable = relation != Relation.ON_PROBATION && !peer.isOverdue();
         return new Candidate(
                 source,
                 relation,
                 relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
                 getWaitStartMillis(peer, missingSinceMillis),
-                soleContact || (usable && hasSlowStart(peer) && isGapSourceSilent(gapReported)),
-                usable && isLinkUnused(peer));
+                soleContact || (usable && source.hasTarget() && hasSlowStart(peer) && isGapSourceSilent(gapReported)),
+                usable && gapReported && (source.hasTarget() || relation == Relation.NEIGHBOR) && isLinkUnused(peer));
     }
 
     /** Returns whether TCP's slow start keeps a fetch cheap until a silent source responds or times out. */
@@ -139,16 +153,31 @@ final class RoomFetcher implements Subscription.Listener {
             return false;
         }
         List<InboundStream> gapStreams = streams.listRemoteGapStreams();
+        if (gapStreams.isEmpty() && !tree.isAtCamp(peer)) {
+            // Another site is receiving the gap, and would pass it on later. A camp's uplink should carry one copy.
+            gapStreams = streams.listReportingStreams(true);
+        }
         return !gapStreams.isEmpty()
+                && (remoteLeadBytes >= SUPPLIER_LEAD_BYTES
+                        || streams.listReportingStreams(false).isEmpty())
                 && gapStreams.size() < RangeScheduler.MAX_SOURCES
                 && gapStreams.stream()
-                        .allMatch(stream -> stream.supportsRanges() && !mayShareLink(peer, stream.link.getPeer()));
+                        .allMatch(stream -> stream.supportsRanges() && !mayShareLink(peer, stream.link.getPeer()))
+                && streams.listStreams().stream()
+                        .noneMatch(stream -> mayShareLink(peer, stream.link.getPeer())
+                                && (getLink(stream.link.getPeer())
+                                                .getSubscription()
+                                                .isFetching()
+                                        || (!stream.isCaughtUp()
+                                                && stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING
+                                                && !streams.isSilent(stream.connection))));
     }
 
     /** Records a large pack with new events, and ends the fetches that assumed that {@code peer} had stalled. */
     @Override
-    public void handleGapPack(Peer peer, int eventBytes, long now) {
+    public void handleGapPack(Peer peer, int eventCount, int eventBytes, long now) {
         scheduler.setEventBytes(eventBytes);
+        compareSupply(peer, (long) eventCount * eventBytes, now);
         if (!streams.isGapReported(null) && !streams.hasQueuedPacks()) {
             return;
         }
@@ -165,6 +194,24 @@ final class RoomFetcher implements Subscription.Listener {
                     && stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING
                     && stream.getBytesPerSecond() <= other.getGoodput(now) * eventBytes) {
                 subscription.pauseBacklog();
+            }
+        }
+    }
+
+    /** Ends the fetches from other sites once the servers of this site have delivered more of their events. */
+    private void compareSupply(Peer peer, long byteCount, long now) {
+        if (peer.isShared()) {
+            remoteLeadBytes += byteCount;
+            return;
+        }
+        List<Subscription> fetches = streams.listRemoteGapStreams().stream()
+                .map(stream -> getLink(stream.link.getPeer()).getSubscription())
+                .filter(Subscription::isFetching)
+                .toList();
+        if (fetches.stream().anyMatch(fetch -> fetch.source.competesWithLastPack(now))) {
+            remoteLeadBytes -= byteCount;
+            if (remoteLeadBytes < -GapSize.LARGE_BYTES) {
+                fetches.forEach(Subscription::pauseBacklog);
             }
         }
     }

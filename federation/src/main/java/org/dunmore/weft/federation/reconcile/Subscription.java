@@ -19,6 +19,7 @@ import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.catchup.FetchReason;
 import org.dunmore.weft.federation.catchup.FetchSource;
+import org.dunmore.weft.federation.catchup.GapSize;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.runtime.Scheduler;
@@ -50,8 +51,8 @@ public final class Subscription implements InboundStream.Listener {
 
     /** Takes the outcomes of one subscription that concern the room's other subscriptions. */
     interface Listener {
-        /** Handles a large pack from {@code peer}, whose events are mostly new and have {@code eventBytes} on average. */
-        void handleGapPack(Peer peer, int eventBytes, long now);
+        /** Handles a large pack from {@code peer}, with {@code eventCount} new events of {@code eventBytes} on average. */
+        void handleGapPack(Peer peer, int eventCount, int eventBytes, long now);
 
         /** Handles the first new events of a fetch from {@code peer}. */
         void handleFirstFetchedEvents(Peer peer);
@@ -371,7 +372,7 @@ public final class Subscription implements InboundStream.Listener {
         boolean gapPack = byteCount >= PackSizes.MIN_GAP_PACK_BYTES;
         stream.recordPack(useful, byteCount);
         if (useful && gapPack) {
-            listener.handleGapPack(peer, byteCount / eventCount, now);
+            listener.handleGapPack(peer, newCount, byteCount / eventCount, now);
         }
         if (source.recordPack(useful, now)) {
             listener.handleFirstFetchedEvents(peer);
@@ -394,15 +395,21 @@ public final class Subscription implements InboundStream.Listener {
             // The first packs repeat what has arrived since the subscription left.
             wastedBytes = 0;
         }
-        int maxWastedBytes =
-                stream.ranges.getMode() == InboundRanges.Mode.BOUNDED ? MAX_RANGE_OVERLAP_BYTES : MAX_WASTED_BYTES;
-        if (wastedBytes > maxWastedBytes) {
+        if (wastedBytes > getMaxWastedBytes(stream)) {
             wastedBytes = 0;
             if (source.isActive() && source.getFailureCount() == 0 && !link.isOnProbation() && !peer.isOverWan()) {
                 streams.recordSpuriousFetch(now);
             }
             pauseBacklog();
         }
+    }
+
+    private int getMaxWastedBytes(InboundStream stream) {
+        if (stream.ranges.getMode() == InboundRanges.Mode.BOUNDED) {
+            return MAX_RANGE_OVERLAP_BYTES;
+        }
+        // In slow start, even a wide link stays behind a slow source.
+        return getReason() == FetchReason.SLOW_SOURCE && peer.isShared() ? GapSize.LARGE_BYTES : MAX_WASTED_BYTES;
     }
 
     @Override
@@ -534,8 +541,14 @@ public final class Subscription implements InboundStream.Listener {
     private void openInbound(Connection current) {
         LOG.debug("{}: subscribing to {} at {}: {}", local.getServerName(), roomId, peer.getName(), getReason());
 
+        int missingCount = source.isActive() && !source.hasTarget()
+                ? streams.listRemoteGapStreams().stream()
+                        .mapToInt(InboundStream::getBacklogCount)
+                        .max()
+                        .orElse(0)
+                : source.countMissingEvents(local.getNow());
         boolean sharesGap = source.isActive()
-                && source.countMissingEvents(local.getNow()) > 0
+                && missingCount > 0
                 && peer.isShared()
                 && peer.isOverWan()
                 && current.hasFeature(RangeRequest.FEATURE)
@@ -545,7 +558,7 @@ public final class Subscription implements InboundStream.Listener {
         inbound = streams.openStream(link, this, current, prefix);
 
         if (peer.isShared()) {
-            inbound.expectGap(source.countMissingEvents(local.getNow()));
+            inbound.expectGap(sharesGap || source.hasTarget() ? missingCount : 0);
         }
         ResumePoint resumePoint = null;
         if (prefix != null) {

@@ -12,9 +12,11 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.federation.catchup.ChainVector;
 import org.dunmore.weft.federation.wire.Head;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.Announce;
+import org.dunmore.weft.federation.wire.Message.ChainLength;
 import org.dunmore.weft.federation.wire.Message.Heads;
 import org.dunmore.weft.federation.wire.Message.HoldersQuery;
 import org.dunmore.weft.federation.wire.Message.Invite;
@@ -22,6 +24,9 @@ import org.dunmore.weft.federation.wire.Message.Link;
 import org.dunmore.weft.federation.wire.Message.LinkMode;
 import org.dunmore.weft.federation.wire.Message.Offer;
 import org.dunmore.weft.federation.wire.Message.Presence;
+import org.dunmore.weft.federation.wire.Message.RangeAction;
+import org.dunmore.weft.federation.wire.Message.RangeEnd;
+import org.dunmore.weft.federation.wire.Message.RangeRequest;
 import org.dunmore.weft.federation.wire.Message.Receipt;
 import org.dunmore.weft.federation.wire.Message.Response;
 import org.dunmore.weft.federation.wire.Message.ResumePoint;
@@ -45,6 +50,43 @@ class RandomMessageTest {
         assertThat(fixture.measureDelivery(30_000)).isLessThan(15_000);
         fixture.stopAttacksAndConverge();
         assertThat(fixture.getThrottledHonestPeers()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void honestServersSurviveRandomRanges(long seed) {
+        AttackFixture fixture = new AttackFixture(seed, 4, List.of(new Attacker(1, RandomRanges::new, 1)));
+        fixture.startAttacks();
+
+        assertThat(fixture.measureDelivery(30_000)).isLessThan(15_000);
+        fixture.stopAttacksAndConverge();
+        assertThat(fixture.getThrottledHonestPeers()).isEmpty();
+    }
+
+    /** Opens a stream before its requests, because those for another stream ID are ignored. */
+    private record RandomRanges(AttackContext context) implements Attack {
+        @Override
+        public void attackPeer(PeerConnection peer) {
+            RandomMessages values = new RandomMessages(context);
+            RoomId roomId = context.room.getId();
+            int streamId = 1_000_000 + context.random.nextInt(1000);
+            peer.sendMessage(new Subscribe(roomId, streamId, true, "", List.of(), null, values.drawNumber()));
+            for (int count = 0; count < 8; count++) {
+                peer.sendMessage(new RangeRequest(
+                        roomId,
+                        streamId,
+                        values.pickElement(List.of(RangeAction.values())),
+                        Math.min(values.drawNumber(), RangeRequest.MAX_EVENTS),
+                        values.drawList(values::drawChainLength),
+                        values.drawList(values::drawChainLength)));
+            }
+            peer.sendMessage(new RangeEnd(
+                    peer.getStreamId(context.room),
+                    context.random.nextInt(50) == 0,
+                    values.drawNumber(),
+                    values.drawNumber(),
+                    values.drawList(values::drawChainLength)));
+        }
     }
 
     /** Avoids what closes the connection, so that most messages are handled. */
@@ -139,6 +181,10 @@ class RandomMessageTest {
                     drawNumber(),
                     drawId(),
                     context.random.nextInt(8) > 0);
+        }
+
+        private ChainLength drawChainLength() {
+            return new ChainLength(ChainVector.getKeyPrefix(context.room.getOrigin(drawEvent())), drawNumber());
         }
 
         private StoredEvent drawEvent() {

@@ -46,8 +46,42 @@ class SeveralLinksTest {
         assertThat(receivedBytes).isLessThan(COPY_BYTES * 13 / 10);
     }
 
+    /** The wide link alone needs 4 s for the gap, and about as long for its connection and slow start. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ad", "bd", "cd"})
+    void thinLinksDoNotDelayAWideOne(String widePair) {
+        RoomId roomId = startHeal(widePair);
+
+        assertThat(simulation.awaitConvergence(roomId, simulation.getServers())).isLessThan(13_000);
+        assertThat(receivedBytes).isLessThan(COPY_BYTES * 13 / 10);
+    }
+
+    @Test
+    void allLinksAreUsedAfterShortContacts() {
+        RoomId roomId = startHeal();
+        for (int contact = 0; contact < 3; contact++) {
+            simulation.runFor(6000);
+            fixture.cutSites("abc", "d");
+            simulation.runFor(40_000);
+            fixture.network.healNetwork();
+        }
+        long remainingEventCount =
+                (long) simulation.getServer(0).getRoom(roomId).getLength()
+                        - simulation.getServer(3).getRoom(roomId).getLength();
+
+        assertThat(remainingEventCount).isGreaterThan(BATCH_COUNT * BATCH_SIZE * 2 / 3);
+        assertThat(simulation.awaitConvergence(roomId, simulation.getServers())).isLessThan(30_000);
+    }
+
     private RoomId startHeal() {
-        List.of("ad", "bd", "cd").forEach(sitePair -> fixture.addLink(sitePair, 1_000_000, 600));
+        return startHeal("");
+    }
+
+    /** The link {@code widePair} has 12 Mbit/s. */
+    private RoomId startHeal(String widePair) {
+        List.of("ad", "bd", "cd")
+                .forEach(
+                        sitePair -> fixture.addLink(sitePair, sitePair.equals(widePair) ? 12_000_000 : 1_000_000, 600));
         RoomId roomId = fixture.startServers().createRankedRoom(0, 1, 2, 3);
         fixture.cutSites("abc", "d");
         for (int batch = 0; batch < BATCH_COUNT; batch++) {
