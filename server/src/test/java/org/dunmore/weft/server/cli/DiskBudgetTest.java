@@ -97,6 +97,19 @@ class DiskBudgetTest extends FederationFixture {
     }
 
     @Test
+    void repeatedSendReturnsItsEvictedEvent() throws Exception {
+        // Only the sweep removes this property.
+        waitUntil(() -> !alice.get("/rooms/" + roomId + "/event/" + firstId).path("unsigned").has("transaction_id"));
+
+        JsonNode response = alice.sendRequest(
+                "PUT",
+                "/rooms/" + roomId + "/send/m.room.message/text1",
+                Map.of("msgtype", "m.text", "body", texts.getFirst()));
+
+        assertThat(response.path("event_id").asString()).isEqualTo(firstId);
+    }
+
+    @Test
     void backupRestoresWithItsArchive() throws Exception {
         Path backup = directory.resolve("backup");
         runOn("north", "backup", backup);

@@ -12,8 +12,8 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 
 /**
- * One pass that deletes the {@link Transactions} of evicted events. A client repeats only sends that it never saw
- * confirmed, so the latest of each device in each room stay.
+ * One pass that deletes the rows from which evicted events get their {@code unsigned.transaction_id}. A client needs that only
+ * for a local echo, so the latest of each device in each room stay. So do all rows by which {@link Transactions} finds a repeated send.
  */
 public final class TransactionSweep {
     private static final int KEPT_COUNT = 256;
@@ -64,9 +64,9 @@ public final class TransactionSweep {
         }
         if (latestRows.size() > KEPT_COUNT) {
             Row oldest = latestRows.remove();
-            if (oldest.position < evictedEndPosition) {
-                context.store().delete(oldest.key);
-                context.store().delete(Table.EVENT_TRANSACTIONS.createKey(roomNumber, oldest.position));
+            byte[] echoKey = Table.EVENT_TRANSACTIONS.createKey(roomNumber, oldest.position);
+            if (oldest.position < evictedEndPosition && context.store().get(echoKey) != null) {
+                context.store().delete(echoKey);
             }
         }
     }
