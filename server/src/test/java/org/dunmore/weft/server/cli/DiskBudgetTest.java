@@ -99,7 +99,9 @@ class DiskBudgetTest extends FederationFixture {
     @Test
     void repeatedSendReturnsItsEvictedEvent() throws Exception {
         // Only the sweep removes this property.
-        waitUntil(() -> !alice.get("/rooms/" + roomId + "/event/" + firstId).path("unsigned").has("transaction_id"));
+        waitUntil(() -> !alice.get("/rooms/" + roomId + "/event/" + firstId)
+                .path("unsigned")
+                .has("transaction_id"));
 
         JsonNode response = alice.sendRequest(
                 "PUT",
