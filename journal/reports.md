@@ -37,5 +37,23 @@ With 200 sites, a wave of parent changes after 130 s gave 4 false entries for 20
 **Cost to heals.** Simulated, seeds 1 to 3, without and with reports: `lone-camp` 15.4, 26.1, 21.7 s and 24.1, 18.5, 24.1 s; `unequal-links` 12.4, 12.4, 11.8 s and 11.6, 12.6, 12.4 s.
 The seeds differ more than the two settings. The median idle traffic rose by 0 to 370 bit/s.
 
-**Open.** With 5 sites of 80, the busiest idle server had 8.3 and 14.4 kbit/s in two seeds, without any report message. Without reports, the second seed gave 8.9. The means are equal (2.2).
-The added links within a site probably concentrate pings on its top server; that is not verified.
+## The busiest server
+
+With 5 sites of 80, the busiest server had 9 to 14 kbit/s without any report message. During the first copy of the user lists it had 116 kbit/s, and 36 to 48 after the first ten minutes.
+A count by message type showed a site's top server with 14 to 20 neighbors. Each neighbor pings its quietest connection every 2 s, and has few. Each also had a budget for user lists of its own.
+
+The figures are kbit/s of the busiest of 400 simulated servers, in 5 sites of 80, with seeds 2 and 3 where there are two. The idle column shows the gain of the pings, and the other two that of the budget.
+
+| Change, each on top of the last | Idle, once the reports have spread | Copy, first ten minutes | Copy, later |
+|---|---|---|---|
+| Before | 9.1–14.4 | 116 | 36–48 |
+| A LAN connection without a room is pinged after 15 s. User lists get 400 bytes a second to send and 200 to fetch, for the whole server | Not reached; 6.0 with small lists still spreading | 10.7 | 7.6–8.4 |
+| One account of 480 for both directions | Not reached; 6.6–7.3 likewise | 7.8–10.3 | 6.7–8.1 |
+| Pings after 30 s, which the renewal of a directory link precedes; a burst of 32 kB instead of 64 | 1.7–3.0 | 7.3–8.2 | 5.5–6.0 |
+| 440 bytes a second | 1.7, and 5.1 with small lists still spreading | 6.9–7.1 | 5.5–5.6 |
+
+The last rate was chosen with these seeds. The price is time. In 80 minutes at 480, a server of a large site got 16,800 of 60,000 users, and 120 a minute towards the end, whereas the rate was 330 before.
+A cut site shows as unreachable after 72 to 108 s in these runs, against 72 to 82 s before. The LAN traffic of a small site's copy is paced too.
+
+**Wrong guess.** I expected requests that wait for the account to cause second copies from another parent. Pacing only the offers gave 12,300 users after 30 minutes instead of 11,500, and a higher maximum, so it was dropped.
+Fewer neighbors for a top server would shorten the copy, but need more connections within the site. That was not tried.

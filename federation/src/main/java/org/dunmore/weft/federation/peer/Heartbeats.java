@@ -15,6 +15,9 @@ final class Heartbeats {
     static final long INTERVAL_MILLIS = 2000;
     static final long METERED_INTERVAL_MILLIS = 30_000;
 
+    /** Exceeds the renewal of a directory link. A site's top server has many, and would get half of each neighbor's pings. */
+    private static final long ROOMLESS_LAN_SILENCE_MILLIS = 30_000;
+
     private static final long WAN_SILENCE_MILLIS = 15_000;
     private static final int SILENT_BATCH_INTERVAL_COUNT = 9;
     private static final long METERED_SILENCE_MILLIS = 300_000;
@@ -126,8 +129,10 @@ final class Heartbeats {
     }
 
     private double getSilenceMillis(Peer peer) {
-        double unmeteredMillis = peer.isOverWan() ? WAN_SILENCE_MILLIS * sites.getShareFactor(peer) : 0;
         Connection connection = peer.getConnection();
+        boolean servesRoom = connection == null || !connection.retainingRoomIds.isEmpty() || settings.isBehindNat();
+        double lanMillis = servesRoom ? 0 : ROOMLESS_LAN_SILENCE_MILLIS;
+        double unmeteredMillis = peer.isOverWan() ? WAN_SILENCE_MILLIS * sites.getShareFactor(peer) : lanMillis;
         unmeteredMillis += connection == null ? 0 : SILENT_BATCH_INTERVAL_COUNT * connection.getBatchIntervalMillis();
         double millis = peer.isMetered() ? METERED_SILENCE_MILLIS : unmeteredMillis;
         // A peer that has lost the connection cannot dial a server behind NAT directly, which must notice that itself.

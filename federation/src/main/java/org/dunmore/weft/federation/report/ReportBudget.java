@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.report;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.federation.admission.TokenBucket;
 import org.dunmore.weft.federation.peer.Peer;
@@ -11,12 +12,18 @@ import org.dunmore.weft.federation.wire.Report;
 import org.dunmore.weft.federation.wire.ReportMessage;
 
 /**
- * The bytes that the reports of one kind may cost (docs/spec/reports.md#budgets). Only a metered server's peers share an account:
- * elsewhere, many neighbors or a hostile one would delay the reports of the others.
+ * The bytes that the reports of one kind may cost (docs/spec/reports.md#budgets). Each peer has an account, which
+ * limits a hostile one. User lists also have one for the whole server, so that their traffic does not grow with its
+ * neighbors. Status reports are few and urgent, and share one only on a metered server.
  */
 final class ReportBudget {
     /** The headers and acknowledgements of a message and of its response. */
     private static final int EXCHANGE_OVERHEAD_BYTES = 400;
+
+    /** With the burst, this is 4 kbit/s in any ten minutes. Pings take the rest of an idle server's 8 kbit/s. */
+    private static final int USER_LIST_BYTES_PER_SECOND = 440;
+
+    private static final int USER_LIST_BURST_BYTES = 32_000;
 
     private record Account(TokenBucket sends, TokenBucket fetches) {
         Account(int sentBytesPerSecond, int fetchedBytesPerSecond, int burstBytes) {
@@ -27,6 +34,8 @@ final class ReportBudget {
     private final NodeContext context;
     private final boolean isStatus;
     private final Account meteredAccount;
+    private final TokenBucket userListTokens = new TokenBucket(USER_LIST_BYTES_PER_SECOND, USER_LIST_BURST_BYTES);
+    private final Account userListAccount = new Account(userListTokens, userListTokens);
     private final Map<Peer, Account> wanAccounts = new HashMap<>();
     private final Map<Peer, Account> lanAccounts = new HashMap<>();
 
@@ -37,25 +46,29 @@ final class ReportBudget {
     }
 
     boolean maySend(Peer peer) {
-        return hasTokens(getAccount(peer).sends);
+        return listAccounts(peer).stream().map(Account::sends).allMatch(this::hasTokens);
     }
 
     boolean mayFetch(Peer peer) {
-        return hasTokens(getAccount(peer).fetches);
+        return listAccounts(peer).stream().map(Account::fetches).allMatch(this::hasTokens);
     }
 
     void chargeSent(Peer peer, ReportMessage response) {
-        spendTokens(getAccount(peer).sends, response);
+        listAccounts(peer).forEach(account -> spendTokens(account.sends, response));
     }
 
     void chargeFetched(Peer peer, ReportMessage response) {
-        spendTokens(getAccount(peer).fetches, response);
+        listAccounts(peer).forEach(account -> spendTokens(account.fetches, response));
     }
 
-    private Account getAccount(Peer peer) {
+    private List<Account> listAccounts(Peer peer) {
         if (context.settings().metered()) {
-            return meteredAccount;
+            return List.of(meteredAccount);
         }
+        return isStatus ? List.of(getPeerAccount(peer)) : List.of(getPeerAccount(peer), userListAccount);
+    }
+
+    private Account getPeerAccount(Peer peer) {
         return peer.isOverWan()
                 ? wanAccounts.computeIfAbsent(
                         peer, _ -> isStatus ? new Account(150, 150, 500_000) : new Account(75, 75, 64_000))

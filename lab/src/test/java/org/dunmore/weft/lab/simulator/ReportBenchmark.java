@@ -22,7 +22,7 @@ class ReportBenchmark {
                 (_, _, frame) -> messageCount[0] += MessageCodec.decode(frame) instanceof Message.Reports ? 1 : 0);
         printFigure("sites", siteCount);
         printFigure("ms until all are in contact", fixture.startServers());
-        for (int period = 0; period < 2; period++) {
+        for (int period = 0; period < 4; period++) {
             messageCount[0] = 0;
             printFigure(
                     "idle bit/s", Arrays.stream(fixture.measureBitRates(300)).summaryStatistics());

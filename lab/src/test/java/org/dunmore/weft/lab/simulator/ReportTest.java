@@ -209,6 +209,27 @@ class ReportTest {
         fixture.waitUntil(() -> getNamesByUserId(fixture.servers.getFirst()).containsValue("أمل"), IDLE_MILLIS);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void everyServerOfALargeSiteStaysWithinItsIdleLimitWhileListsArrive(long seed) {
+        ReportFixture fixture = new ReportFixture(seed, 1, 60);
+        fixture.startServers();
+        fixture.simulation.runFor(IDLE_MILLIS);
+        fixture.servers.forEach(server -> publishUsers(server, fixture.createUsers(150)));
+
+        assertThat(Arrays.stream(fixture.measureBitRates(600)).max().orElseThrow())
+                .isLessThan(8000);
+        fixture.waitUntil(
+                () -> fixture.servers.stream()
+                                .mapToInt(server ->
+                                        server.getNode().getUserDirectory().countParts())
+                                .distinct()
+                                .count()
+                        == 1,
+                12 * IDLE_MILLIS);
+        assertThat(getNamesByUserId(fixture.servers.getLast())).hasSize(59 * 150);
+    }
+
     @Test
     void seedWithManyNeighborsPassesAChangeOnPromptly() {
         ReportFixture fixture = new ReportFixture(1, 100, 1);
