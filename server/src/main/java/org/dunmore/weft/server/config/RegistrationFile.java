@@ -10,7 +10,10 @@ import java.util.regex.PatternSyntaxException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
+import tools.jackson.dataformat.yaml.YAMLFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLSchema;
 
 /** Reads the YAML file of an {@link ApplicationService}. It ignores unknown keys, because bridges write extensions. No error quotes a token. */
 final class RegistrationFile {
@@ -80,7 +83,7 @@ final class RegistrationFile {
     private JsonNode parseFile() {
         String text = TextFiles.read(file, "application service registration");
         try {
-            return YAMLMapper.builder()
+            return YAMLMapper.builder(createFactory())
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .build()
                     .readTree(text);
@@ -91,6 +94,11 @@ final class RegistrationFile {
                     : ", near line " + e.getLocation().getLineNr();
             throw new ConfigException(file + location + ": invalid YAML, or a repeated key");
         }
+    }
+
+    /** The default factory reads an alias as the name of its anchor, and {@code ~} as a string. */
+    private static YAMLFactory createFactory() {
+        return YAMLAnchorReplayingFactory.builder().yamlSchema(YAMLSchema.CORE).build();
     }
 
     private String readUrl(JsonNode root) {
@@ -136,13 +144,12 @@ final class RegistrationFile {
     private String getString(JsonNode root, String key, String pattern, String expected) {
         JsonNode value = root.path(key);
         if (!value.isString() || !value.stringValue().matches(pattern)) {
-            throw createError(key, expected);
+            throw createError(key, value.isNumber() ? expected + ", found a number; put it in quotes" : expected);
         }
         return value.stringValue();
     }
 
     private boolean getBoolean(JsonNode value, String name) {
-        // The parser takes YAML's True and FALSE for strings.
         if (!value.asString("").matches("(?i)true|false")) {
             throw createError(name, "true or false");
         }

@@ -48,9 +48,23 @@ class RegistrationFileTest {
         assertThat(service.toString()).doesNotContain("secret");
     }
 
+    @Test
+    void aliasAndTildeHaveTheirYamlMeaning() throws IOException {
+        ApplicationService service = loadServices(REGISTRATION
+                        .replace("id: sms", "id: &name sms")
+                        .replace("localpart: sms", "localpart: *name")
+                        .replace("http://127.0.0.1:9000/", "~"))
+                .getFirst();
+
+        assertThat(service.senderLocalpart()).isEqualTo("sms");
+        assertThat(service.url()).isNull();
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             id: sms               | name: sms        | id: expected a string
+            id: sms               | id: 112          | found a number; put it in quotes
+            localpart: sms        | localpart: *name | invalid YAML
             url: http             | uri: http        | url: expected null or a URL
             127.0.0.1             | sms_bridge       | url: expected null or a URL
             secret-of-the-service | secret           | as_token: expected a string of 16
