@@ -16,15 +16,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.config.ServerConfig;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +50,7 @@ class ApplicationServiceTest {
     private final BlockingQueue<Attempt> attempts = new LinkedBlockingQueue<>();
     private final List<String> queries = new CopyOnWriteArrayList<>();
     private volatile int serviceStatus = 200;
+    private volatile String serviceResponse = "{}";
     private HttpServer service;
 
     private record Attempt(String id, int status, List<JsonNode> events) {}
@@ -55,17 +60,7 @@ class ApplicationServiceTest {
         service = HttpServer.create(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/_matrix/app/v1/", this::handleRequest);
         service.start();
-        server.applicationServices = List.of(new ApplicationService(
-                "sms",
-                "http://127.0.0.1:" + service.getAddress().getPort(),
-                SERVICE_TOKEN,
-                SERVER_TOKEN,
-                "sms",
-                true,
-                createNamespace("@sms_"),
-                createNamespace("#sms_"),
-                createNamespace("!none")));
-        ApiFixture.runOnLoop(server::restartServer);
+        registerService(server, "sms");
         amal.sendText(roomId, "before the join").assertOk();
         registerUser("sms_1").assertOk();
         bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
@@ -224,9 +219,7 @@ class ApplicationServiceTest {
             MemoryStore oldData = ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(server.store.copy()))
                     .join();
             takeTextsUntil(amal, "acknowledged");
-            serviceStatus = 503;
-            amal.sendText(roomId, "pending").assertOk();
-            takeAttempt();
+            openTransaction(amal, "pending");
             ApiFixture.runOnLoop(() -> {
                 server.store.listKeys(Table.FEED_CURSORS.createKey()).forEach(server.store::delete);
                 if (hasOldCursors) {
@@ -239,6 +232,84 @@ class ApplicationServiceTest {
 
             assertThat(takeTextsUntil(amal, "last")).containsExactly("pending", "last");
         }
+    }
+
+    @Test
+    void acknowledgementsBeforeAndAfterARestoreInASplitAreMerged() throws InterruptedException {
+        ApiFixture restored = ApiFixture.submitToLoop(
+                        () -> CompletableFuture.completedFuture(new ApiFixture(server, server.store)))
+                .join();
+        takeTextsUntil(amal, "acknowledged");
+        openTransaction(amal, "lost");
+        ApiFixture.runOnLoop(() -> server.storageAvailable = false);
+        registerService(restored, "sms");
+        User sender = restored.registerUser("bo");
+        sender.joinRoom(roomId).assertOk();
+        serviceStatus = 200;
+        takeTextsUntil(sender, "split");
+        openTransaction(sender, "open");
+
+        ApiFixture.runOnLoop(() -> {
+            server.addReplacedLog(server.store, restored.store);
+            restored.restartServer();
+        });
+        restored.pullFrom(server, roomId);
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(sender, "last")).containsExactly("open", "lost", "last");
+    }
+
+    @Test
+    void rebuildSendsNoHistoryFromBeforeTheRegistration() throws InterruptedException {
+        registerService(server, "radio");
+        // A transaction of a later room shows that the first room has had its turn.
+        serviceStatus = 503;
+        amal.createRoom("{'invite':['" + PHONE_ID + "']}");
+        takeAttempt();
+
+        ApiFixture.runOnLoop(() -> {
+            // The server registers a cursor before the rebuilt rooms are imported.
+            server.store.listKeys(Table.FEED_CURSORS.createKey()).stream()
+                    .filter(key -> ByteReader.getInt(key, 1) == server.getRoom(roomId).getNumber())
+                    .forEach(server.store::delete);
+            server.restartServer();
+        });
+        serviceStatus = 200;
+
+        assertThat(takeAcceptedAttempt().events).hasSize(1);
+        assertThat(takeTextsUntil(amal, "last")).containsExactly("last");
+    }
+
+    @Test
+    void unreadableOpenTransactionDelaysOtherRoomsOnlyBriefly() throws InterruptedException {
+        openTransaction(amal, "open");
+        AtomicBoolean isBlocked = new AtomicBoolean(true);
+        ApiFixture.runOnLoop(() -> {
+            server.gateway.recovery = new FinishedRecovery() {
+                @Override
+                public boolean isServing(@Nullable RoomId id) {
+                    if (isBlocked.get() && RoomId.parse(roomId).equals(id)) {
+                        server.nowMillis += 3000;
+                        return false;
+                    }
+                    return true;
+                }
+            };
+            server.restartServer();
+        });
+        serviceStatus = 200;
+
+        awaitInviteToNewRoom();
+        isBlocked.set(false);
+        assertThat(takeTextsUntil(amal, "last")).containsExactly("open", "last");
+    }
+
+    @Test
+    void longResponseAcknowledgesATransaction() throws InterruptedException {
+        serviceResponse = " ".repeat(1 << 20);
+
+        assertThat(takeTextsUntil(amal, "first")).containsExactly("first");
+        assertThat(takeTextsUntil(amal, "second")).containsExactly("second");
     }
 
     @Test
@@ -282,6 +353,27 @@ class ApplicationServiceTest {
         bridge.post(PING_PATH, "{}").assertError(502, "M_CONNECTION_FAILED");
     }
 
+    private void registerService(ApiFixture fixture, String serviceId) {
+        fixture.applicationServices = List.of(new ApplicationService(
+                serviceId,
+                "http://127.0.0.1:" + service.getAddress().getPort(),
+                SERVICE_TOKEN,
+                SERVER_TOKEN,
+                "sms",
+                true,
+                createNamespace("@sms_"),
+                createNamespace("#sms_"),
+                createNamespace("!none")));
+        ApiFixture.runOnLoop(fixture::restartServer);
+    }
+
+    /** Returns once the server has processed the acknowledgements of all earlier transactions. */
+    private void openTransaction(User sender, String text) throws InterruptedException {
+        serviceStatus = 503;
+        sender.sendText(roomId, text).assertOk();
+        takeAttempt();
+    }
+
     private void handleRequest(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath().substring("/_matrix/app/v1/".length());
         int status =
@@ -301,8 +393,9 @@ class ApplicationServiceTest {
             queries.add(path);
             status = answerQuery(path);
         }
-        exchange.sendResponseHeaders(status, 2);
-        exchange.getResponseBody().write("{}".getBytes(UTF_8));
+        byte[] response = serviceResponse.getBytes(UTF_8);
+        exchange.sendResponseHeaders(status, response.length);
+        exchange.getResponseBody().write(response);
         exchange.close();
     }
 
@@ -317,6 +410,14 @@ class ApplicationServiceTest {
         bridge.get("/directory/room/#" + localpart + ":a.test").assertError(404, "M_NOT_FOUND");
         return bridge.post("/createRoom", "{'preset':'public_chat','room_alias_name':'" + localpart + "'}")
                 .status();
+    }
+
+    /** Invites a user of the service to a new room, and waits until the service has the invite. */
+    private void awaitInviteToNewRoom() throws InterruptedException {
+        String otherId = amal.createRoom("{'invite':['" + PHONE_ID + "']}");
+        assertThat(takeAcceptedAttempt().events)
+                .extracting(event -> event.get("room_id").stringValue())
+                .containsExactly(otherId);
     }
 
     private void joinRemoteUser() {

@@ -9,12 +9,14 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
+import org.dunmore.weft.core.serverlog.Conflict;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.config.ApplicationService;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 final class AcknowledgedTips {
     private static final String TYPE = "org.dunmore.weft.acknowledged_events";
+    private static final String OWNER_PREFIX = "appservice ";
     private static final String TIP_IDS = "tip_ids";
 
     /** The last event of another server, which outlasts a loss even if the tips do not. */
@@ -42,7 +45,8 @@ final class AcknowledgedTips {
         store = context.gateway().getReplicatedStore();
         rows = new JsonTable(store, Table.ACCOUNT_DATA);
         serverName = context.serverName();
-        ownerId = "appservice " + service.id();
+        ownerId = OWNER_PREFIX + service.id();
+        store.setResolver(Table.ACCOUNT_DATA, AcknowledgedTips::resolveConflict);
         context.rooms().addDeletionListener(room -> {
             if (!listEventIds(room).isEmpty()) {
                 rows.delete(ownerId, room.getId().toString(), TYPE);
@@ -51,11 +55,32 @@ final class AcknowledgedTips {
     }
 
     List<EventId> listEventIds(Room room) {
-        JsonFields content = readContent(room);
-        return Stream.concat(content.getStrings(TIP_IDS).stream(), Stream.ofNullable(content.findString(REMOTE_ID)))
+        return streamEventIds(readContent(room)).distinct().map(EventId::parse).toList();
+    }
+
+    private static Stream<String> streamEventIds(JsonFields content) {
+        return Stream.concat(content.getStrings(TIP_IDS).stream(), Stream.ofNullable(content.findString(REMOTE_ID)));
+    }
+
+    /** After a restore in a split, the service has the events of both versions. Users' rows keep the default resolution. */
+    private static byte @Nullable [] resolveConflict(Conflict conflict) {
+        byte[] preferred = conflict.preferred();
+        byte[] other = conflict.other();
+        if (preferred == null || other == null || !JsonTable.decodeKey(conflict.key())[0].startsWith(OWNER_PREFIX)) {
+            return preferred;
+        }
+        ObjectNode row = JsonTable.decodeValue(preferred);
+        JsonFields content = getContent(row);
+        List<String> tipIds = Stream.concat(
+                        content.getStrings(TIP_IDS).stream(), streamEventIds(getContent(JsonTable.decodeValue(other))))
                 .distinct()
-                .map(EventId::parse)
                 .toList();
+        tipIds.forEach(content.object().putArray(TIP_IDS)::add);
+        return JsonFields.serializeValue(row);
+    }
+
+    private static JsonFields getContent(ObjectNode row) {
+        return new JsonFields(row.withObjectProperty("content"));
     }
 
     void addEvents(Room room, int startPosition, int endPosition) {
@@ -88,6 +113,6 @@ final class AcknowledgedTips {
 
     private JsonFields readContent(Room room) {
         ObjectNode row = rows.find(ownerId, room.getId().toString(), TYPE);
-        return new JsonFields(row == null ? JsonFields.createObject() : row.withObjectProperty("content"));
+        return getContent(row == null ? JsonFields.createObject() : row);
     }
 }

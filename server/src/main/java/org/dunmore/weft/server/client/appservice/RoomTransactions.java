@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RoomTransactions {
     private static final int RENDERED_EVENT_BYTES = 512;
 
+    /** Bounds the search for the tips of a skipped history. */
+    private static final int MAX_SCANNED_EVENT_COUNT = 1024;
+
     private final ServerContext context;
     private final TimelineApi timeline;
     private final EventSelector selector;
@@ -110,6 +113,7 @@ final class RoomTransactions {
             retractionCursors.setPosition(room, Math.max(retractionCount, retractionCursors.getPosition(room)));
             return null;
         }
+        recordSkippedHistory(room);
         Retractions retractions = timeline.searchRetractions(room);
         Reader reader = new Reader(timeline.getView(room), filter);
         if (logCursors.hasOpenTransaction(room)) {
@@ -123,6 +127,14 @@ final class RoomTransactions {
             return reader.readEvents();
         }
         return retractions.isSearchPending() ? new Transaction() : null;
+    }
+
+    /** Without tips, a data loss would send the history that precedes the service's registration. */
+    private void recordSkippedHistory(Room room) {
+        int position = logCursors.getPosition(room);
+        if (position > 0 && tips.listEventIds(room).isEmpty()) {
+            tips.addEvents(room, Math.max(0, position - MAX_SCANNED_EVENT_COUNT), position);
+        }
     }
 
     /** Fills one transaction. */

@@ -17,34 +17,36 @@ record ServiceClient(ApplicationService service, EventLoop eventLoop) {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(60);
 
-    CompletableFuture<HttpResponse<byte[]>> putTransaction(String transactionId, byte[] body) {
-        return sendRequest("PUT", "transactions/" + transactionId, body, TRANSACTION_TIMEOUT);
+    CompletableFuture<Integer> putTransaction(String transactionId, byte[] body) {
+        return requestStatus("PUT", "transactions/" + transactionId, body, TRANSACTION_TIMEOUT);
     }
 
     CompletableFuture<HttpResponse<byte[]>> postPing(byte[] body) {
-        return sendRequest("POST", "ping", body, QUERY_TIMEOUT);
+        return OutboundHttp.sendRequest(createRequest("POST", "ping", body), QUERY_TIMEOUT, eventLoop).whenCompleteAsync((_, _) -> {}, eventLoop);
     }
 
-    CompletableFuture<HttpResponse<byte[]>> queryUser(String userId) {
+    CompletableFuture<Integer> queryUser(String userId) {
         return sendQuery("users/", userId);
     }
 
-    CompletableFuture<HttpResponse<byte[]>> queryAlias(String alias) {
+    CompletableFuture<Integer> queryAlias(String alias) {
         return sendQuery("rooms/", alias);
     }
 
-    private CompletableFuture<HttpResponse<byte[]>> sendQuery(String path, String identifier) {
-        return sendRequest(
+    private CompletableFuture<Integer> sendQuery(String path, String identifier) {
+        return requestStatus(
                 "GET", path + URLEncoder.encode(identifier, UTF_8).replace("+", "%20"), new byte[0], QUERY_TIMEOUT);
     }
 
-    private CompletableFuture<HttpResponse<byte[]>> sendRequest(
-            String method, String path, byte[] body, Duration timeout) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(service.url() + "/_matrix/app/v1/" + path))
+    private CompletableFuture<Integer> requestStatus(String method, String path, byte[] body, Duration timeout) {
+        return OutboundHttp.requestStatus(createRequest(method, path, body), timeout, eventLoop).whenCompleteAsync((_, _) -> {}, eventLoop);
+    }
+
+    private HttpRequest createRequest(String method, String path, byte[] body) {
+        return HttpRequest.newBuilder(URI.create(service.url() + "/_matrix/app/v1/" + path))
                 .header("Authorization", "Bearer " + service.serverToken())
                 .header("Content-Type", "application/json")
                 .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
                 .build();
-        return OutboundHttp.sendRequest(request, timeout, eventLoop).whenCompleteAsync((_, _) -> {}, eventLoop);
     }
 }

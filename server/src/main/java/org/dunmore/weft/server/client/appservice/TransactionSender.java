@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client.appservice;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +26,10 @@ final class TransactionSender {
     private static final long MIN_RETRY_MILLIS = 250;
     private static final long MAX_RETRY_MILLIS = 15_000;
     private static final long BLOCKED_RETRY_MILLIS = 250;
+
+    /** How long an open transaction that cannot be read delays the other sources. A fetch from an archive takes less. */
+    private static final long MAX_BLOCKING_MILLIS = 10_000;
+
     private static final double WARNINGS_PER_SECOND = 1.0 / 60;
 
     private final ServerContext context;
@@ -38,6 +44,9 @@ final class TransactionSender {
 
     private final Set<TransactionSource> blockedSources = new HashSet<>();
 
+    /** Since when each source has been unable to read its open transaction. */
+    private final Map<TransactionSource, Long> blockStartMillis = new HashMap<>();
+
     /** While this holds, there is exactly one timer, waiting task or request. */
     private boolean isRunning;
 
@@ -51,7 +60,7 @@ final class TransactionSender {
     }
 
     void addSource(TransactionSource source) {
-        if (source.hasOpenTransaction()) {
+        if (hasPriority(source)) {
             sources.addFirst(source);
         } else {
             sources.add(source);
@@ -120,6 +129,7 @@ final class TransactionSender {
             postponeSource(source);
             return;
         }
+        blockStartMillis.remove(source);
         if (transaction == null) {
             sources.remove(source);
             queueTurn();
@@ -130,8 +140,14 @@ final class TransactionSender {
         }
     }
 
+    private boolean hasPriority(TransactionSource source) {
+        long now = context.time().getMonotonicMillis();
+        return source.hasOpenTransaction() && now - blockStartMillis.getOrDefault(source, now) < MAX_BLOCKING_MILLIS;
+    }
+
     private void postponeSource(TransactionSource source) {
-        if (source.hasOpenTransaction()) {
+        if (hasPriority(source)) {
+            blockStartMillis.putIfAbsent(source, context.time().getMonotonicMillis());
             scheduleTurn(BLOCKED_RETRY_MILLIS);
             return;
         }
@@ -156,12 +172,12 @@ final class TransactionSender {
         }
         var _ = preparation
                 .thenCompose(_ -> client.putTransaction(transaction.computeId(), transaction.renderBody()))
-                .whenComplete((response, failure) -> {
-                    if (failure == null && response.statusCode() / 100 == 2) {
+                .whenComplete((status, failure) -> {
+                    if (failure == null && status / 100 == 2) {
                         backoff.reset();
                         runStep(() -> finishTransaction(source, transaction));
                     } else {
-                        handleFailure(failure == null ? "status " + response.statusCode() : failure.getMessage());
+                        handleFailure(failure == null ? "status " + status : failure.getMessage());
                     }
                 });
     }

@@ -120,7 +120,7 @@ public final class JsonTable {
         return key.toByteArray();
     }
 
-    private static ObjectNode decodeValue(byte[] value) {
+    public static ObjectNode decodeValue(byte[] value) {
         return (ObjectNode) Json.MAPPER.readTree(value);
     }
 }

@@ -23,9 +23,22 @@ public final class OutboundHttp {
     /** Completes on any thread. After {@code timeout} it fails with a {@link CancellationException}. */
     public static CompletableFuture<HttpResponse<byte[]>> sendRequest(
             HttpRequest request, Duration timeout, EventLoop eventLoop) {
-        CompletableFuture<HttpResponse<byte[]>> response = CLIENT.sendAsync(
+        return sendRequest(
                 request,
-                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES));
+                HttpResponse.BodyHandlers.limiting(HttpResponse.BodyHandlers.ofByteArray(), MAX_RESPONSE_BYTES),
+                timeout,
+                eventLoop);
+    }
+
+    /** Like {@link #sendRequest}, but it discards a response body of any length. */
+    public static CompletableFuture<Integer> requestStatus(HttpRequest request, Duration timeout, EventLoop eventLoop) {
+        return sendRequest(request, HttpResponse.BodyHandlers.discarding(), timeout, eventLoop)
+                .thenApply(HttpResponse::statusCode);
+    }
+
+    private static <T> CompletableFuture<HttpResponse<T>> sendRequest(
+            HttpRequest request, HttpResponse.BodyHandler<T> bodyHandler, Duration timeout, EventLoop eventLoop) {
+        CompletableFuture<HttpResponse<T>> response = CLIENT.sendAsync(request, bodyHandler);
         // The request's own timeout would end with the response's headers.
         var timer = eventLoop.schedule(() -> response.cancel(true), timeout.toMillis(), TimeUnit.MILLISECONDS);
         return response.whenComplete((_, _) -> timer.cancel(false));
