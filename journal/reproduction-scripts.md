@@ -7,7 +7,7 @@ The other twelve assume a behavior that a decision has replaced. Each has a test
 |---|---|---|---|
 | [A deactivation is final](permanent-user-ids.md) | `next_holder_keeps_power_level` | None is possible: the reactivation gets 403 | `AccountStateTest.deactivationIsFinal`, `DeactivationTest.deactivationEndsLoginsMembershipsAndInvitesPermanently` |
 | | `reactivation_keeps_memberships` | The same | `PendingInviteTest.leaveOfADeactivatedUserWaitsForStorage` |
-| | `deactivation_keeps_invite` | Expects the reactivation to fail | `PendingInviteTest.deactivationDeclinesAnInviteToARoomWithoutALocalMember` |
+| | `deactivation_keeps_invite` | Expects the reactivation to fail | `PendingInviteTest.deactivationDeclinesAnInviteToARoomWithoutALocalMember`, `DeactivationTest.declineReachesOtherServersAfterTheLastLocalMemberHasLeft` |
 | | `restore_deactivates_active_user` | Suspends the user | `RestoreAccessTest.lostReactivationEndsNoMembership` |
 | [A moderator's redaction erases after seven days](erasure-quarantine.md) | `new_key_never_confirms_erasure` | A quarantine of 11 s | `ContestedErasureTest.originWithNewKeyConfirmsRedactionThatArrivesWithItsBan` |
 | | `restore_returns_erased_text` | The same, and the data directory is moved away | `ErasureTest.restoredOriginThatHasLeftErasesItsTextsAgain` |

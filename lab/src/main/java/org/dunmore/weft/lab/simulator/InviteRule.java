@@ -40,7 +40,8 @@ record InviteRule(Simulation simulation, ConvergenceRule convergenceRule) {
         StateEvent localMember = room == null ? null : room.getCurrentState().get(EventTypes.MEMBER, user.id());
         return Identifiers.isUserOfServer(invite.getSender(), user.server().getName())
                 && localMember != null
-                && localMember.getId().equals(invite.getId());
+                && localMember.getId().equals(invite.getId())
+                && !Declines.isDeclined(user.server().getProcess().disk, localMember);
     }
 
     private boolean isViolated(SimulatedUser user, RoomId roomId) {

@@ -81,6 +81,27 @@ class DeactivationTest extends FederationFixture {
         alice.post("/rooms/" + id + "/invite", Map.of("user_id", "@bob:south"));
     }
 
+    @Test
+    void declineReachesOtherServersAfterTheLastLocalMemberHasLeft() throws Exception {
+        addSouth();
+        JsonClient carol = federation.registerUser("south", "carol");
+        String invitedRoomId = alice.post(
+                        "/createRoom",
+                        Map.of("preset", "public_chat", "power_level_content_override", Map.of("invite", 0)))
+                .path("room_id")
+                .asString();
+        TrainingRun.joinRoom(carol, invitedRoomId, "north");
+        carol.post("/rooms/" + invitedRoomId + "/invite", Map.of("user_id", "@bob:south"));
+        carol.post("/rooms/" + invitedRoomId + "/leave", Map.of());
+        waitUntil(() -> alice.get("/rooms/" + invitedRoomId + "/members?membership=leave")
+                .findValuesAsString("state_key")
+                .contains("@carol:south"));
+
+        runOn("south", "user", "deactivate", "bob");
+
+        waitUntil(() -> hasBobLeft(invitedRoomId));
+    }
+
     private boolean hasBobLeft(String id) {
         return alice.get("/rooms/" + id + "/state/m.room.member/@bob:south")
                 .path("membership")

@@ -270,7 +270,8 @@ class ApplicationServiceTest {
         ApiFixture.runOnLoop(() -> {
             // The server registers a cursor before the rebuilt rooms are imported.
             server.store.listKeys(Table.FEED_CURSORS.createKey()).stream()
-                    .filter(key -> ByteReader.getInt(key, 1) == server.getRoom(roomId).getNumber())
+                    .filter(key ->
+                            ByteReader.getInt(key, 1) == server.getRoom(roomId).getNumber())
                     .forEach(server.store::delete);
             server.restartServer();
         });

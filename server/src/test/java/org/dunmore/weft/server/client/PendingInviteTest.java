@@ -9,6 +9,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.federation.invite.StrippedState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 /** Which invites and memberships a user keeps through a flood of invites, and through a deactivation. */
@@ -106,6 +107,7 @@ class PendingInviteTest {
     }
 
     @Test
+    @Timeout(60)
     void leaveOfADeactivatedUserWaitsForStorage() {
         String roomId = amal.createRoom("{'preset':'public_chat'}");
         bo.joinRoom(roomId).assertOk();
@@ -117,9 +119,11 @@ class PendingInviteTest {
         assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
                 .isEqualTo(Membership.JOIN);
 
-        server.storageAvailable = true;
-        ApiFixture.runOnLoop(() -> server.api.getAccounts().deactivateUser("bo"));
-        ApiFixture.awaitScheduledTasks(10);
+        // The periodic sweep writes the leave, without a second command.
+        ApiFixture.runOnLoop(() -> server.storageAvailable = true);
+        while (server.getRoom(roomId).getCurrentState().getMembership(bo.id) == Membership.JOIN) {
+            ApiFixture.awaitScheduledTasks(100);
+        }
         assertThat(server.getRoom(roomId).getCurrentState().getMembership(bo.id))
                 .isEqualTo(Membership.LEAVE);
     }

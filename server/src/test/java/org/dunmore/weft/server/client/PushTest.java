@@ -341,11 +341,15 @@ class PushTest {
         awaitAttempt(sendMention(amal));
     }
 
-    @Test
-    void redactionOfTheLastPendingEventKeepsItsPredecessor() throws InterruptedException {
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void redactionOfTheLastPendingEventKeepsItsPredecessor(boolean hasSeparateScans) throws InterruptedException {
         gatewayStatus = 503;
         awaitAttempt(amal.sendText(roomId, "superseded").getString("event_id"));
         String keptId = amal.sendText(roomId, "kept").getString("event_id");
+        if (hasSeparateScans) {
+            awaitAttempt(keptId);
+        }
         String redactedId = amal.sendText(roomId, "redacted").getString("event_id");
         awaitAttempt(redactedId);
         amal.put("/rooms/" + roomId + "/redact/" + redactedId + "/1", "{}").assertOk();

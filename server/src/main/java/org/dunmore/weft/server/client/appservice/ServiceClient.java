@@ -22,7 +22,8 @@ record ServiceClient(ApplicationService service, EventLoop eventLoop) {
     }
 
     CompletableFuture<HttpResponse<byte[]>> postPing(byte[] body) {
-        return OutboundHttp.sendRequest(createRequest("POST", "ping", body), QUERY_TIMEOUT, eventLoop).whenCompleteAsync((_, _) -> {}, eventLoop);
+        return OutboundHttp.sendRequest(createRequest("POST", "ping", body), QUERY_TIMEOUT, eventLoop)
+                .whenCompleteAsync((_, _) -> {}, eventLoop);
     }
 
     CompletableFuture<Integer> queryUser(String userId) {
@@ -39,7 +40,8 @@ record ServiceClient(ApplicationService service, EventLoop eventLoop) {
     }
 
     private CompletableFuture<Integer> requestStatus(String method, String path, byte[] body, Duration timeout) {
-        return OutboundHttp.requestStatus(createRequest(method, path, body), timeout, eventLoop).whenCompleteAsync((_, _) -> {}, eventLoop);
+        return OutboundHttp.requestStatus(createRequest(method, path, body), timeout, eventLoop)
+                .whenCompleteAsync((_, _) -> {}, eventLoop);
     }
 
     private HttpRequest createRequest(String method, String path, byte[] body) {
