@@ -219,26 +219,22 @@ class DiskBudgetTest extends FederationFixture {
     }
 
     @Test
-    void partialViewGetsALeaveBehindEvictedMessagesWithoutAHolder() throws Exception {
+    void partialViewWithAShortEvictedBacklogSkipsNoMessageBeforeItsLeave() throws Exception {
         federation.stopServer("hq");
         federation.stopServer("south");
         restartNorth();
-        String path = "/sync?timeout=30000&filter="
+        String path = "/sync?timeout=20000&filter="
                 + URLEncoder.encode("{\"room\":{\"timeline\":{\"limit\":10}}}", UTF_8) + "&since=";
 
-        JsonNode timeline = dave.get(path + daveToken).at("/rooms/leave/" + roomId + "/timeline");
+        JsonNode response = dave.get(path + daveToken);
 
-        assertThat(timeline.path("events")
-                        .valueStream()
-                        .map(event -> event.at("/content/membership").asString("")))
-                .endsWith("leave");
-        assertThat(timeline.path("limited").asBoolean()).isTrue();
+        assertThat(response.findValuesAsString("event_id")).isEmpty();
         federation.startServer("hq");
         restartNorth();
-        assertThat(dave.get("/rooms/" + roomId + "/messages?dir=b&from="
-                                + timeline.path("prev_batch").asString())
-                        .findValuesAsString("event_id"))
-                .contains(firstId);
+        JsonNode timeline =
+                dave.get(path + response.path("next_batch").asString()).at("/rooms/leave/" + roomId + "/timeline");
+        assertThat(timeline.path("limited").asBoolean()).isFalse();
+        assertThat(timeline.path("events").valueStream().map(event -> event.path("event_id").asString())).hasSize(2).startsWith(firstId);
     }
 
     @Test

@@ -228,12 +228,7 @@ final class SyncBatch {
             readRoom(planned);
         } catch (EvictedContentException e) {
             keepRoomPending(planned);
-            var _ = e.getFetch().thenAccept(isFetched -> {
-                if (!isFetched && planned.options.isPartialView()) {
-                    user.unfetchedRoomNumbers.add(planned.room.view().getRoom().getNumber());
-                }
-                user.scheduleWake();
-            });
+            e.runAfterFetch(user::scheduleWake);
         }
     }
 
@@ -329,13 +324,7 @@ final class SyncBatch {
         int freeBytes = maxPageBytes - response.byteCount;
         int maxBytes = Math.max(freeBytes / (1 + plannedRooms.size()), RoomUpdate.TYPICAL_CHUNK_BYTES);
         RoomUpdate update = new RoomUpdate(services, reader, planned.options, getHeldEndPosition(0));
-        int roomNumber = reader.getRoom().getNumber();
-        // A window ends before evicted history, so a partial view gets a leave although no holder is reachable.
-        boolean skipsEvictedHistory = user.unfetchedRoomNumbers.contains(roomNumber)
-                && planned.options.isPartialView()
-                && cursor.position() < reader.getRoom().getEvictedHistory().findEndPosition();
-        boolean isPaged = !skipsEvictedHistory
-                && reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
+        boolean isPaged = reader.access().getEndPosition() - cursor.position() <= planned.options.maxBacklog();
         // A resent window ends at the cursor, so that the events after it still arrive without a gap.
         int endPosition = Math.min(
                 isPaged ? cursor.position() : Integer.MAX_VALUE, reader.access().getEndPosition());
@@ -346,9 +335,6 @@ final class SyncBatch {
             addUpdate(planned, reader, update);
         } else if (update.skipToWindow(cursor, endPosition, maxBytes, deadlineNanos)) {
             addUpdate(planned, reader, update);
-            if (skipsEvictedHistory) {
-                user.unfetchedRoomNumbers.remove(roomNumber);
-            }
         } else {
             deferRoom(planned);
         }

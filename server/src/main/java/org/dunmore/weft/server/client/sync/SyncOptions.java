@@ -84,11 +84,6 @@ record SyncOptions(
         return fromFilter(filter, parameters.fullState, parameters.useStateAfter, parameters.coding);
     }
 
-    /** Returns whether the client accepts a window in place of a backlog. */
-    boolean isPartialView() {
-        return maxBacklog != Integer.MAX_VALUE;
-    }
-
     boolean showsInTimeline(RoomId roomId, RenderedEvent event) {
         return timeline.acceptsRoom(roomId) && timeline.acceptsEvent(event);
     }

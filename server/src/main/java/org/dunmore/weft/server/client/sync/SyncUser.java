@@ -3,7 +3,6 @@ package org.dunmore.weft.server.client.sync;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -46,9 +45,6 @@ final class SyncUser {
 
     /** The last complete count of each joined room, by room number. */
     final Int2ObjectMap<UnreadCount> unreadCounts = new Int2ObjectOpenHashMap<>(1);
-
-    /** The rooms whose last page has needed evicted history that no holder delivered. */
-    final IntSet unfetchedRoomNumbers = new IntArraySet();
 
     /** Whether {@code roomNumbers}, {@code invitedRooms} and the subscriptions are out of date. */
     boolean hasMembershipChange = true;
