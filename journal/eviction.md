@@ -15,7 +15,7 @@ The cost of that choice is that the database still grows. Of the indexes, the or
 ## Chunks
 
 An archive is no member of private rooms, so it stores ciphertext. A chunk's key is its plaintext's hash. One stored value then verifies, decrypts and names it, a new server key changes nothing, and an erasure only has to delete the key.
-So the archive deletes only the chunks of deleted rooms, and an old backup's other rooms never refer to a missing chunk. With a key derived from the server's, an erasure would have depended on the archive's honesty.
+So the archive never deletes, and an old backup never refers to a missing chunk. With a key derived from the server's, an erasure would have depended on the archive's honesty.
 
 An erasure marks the stub at once and fetches later. Waiting for the fetch would have added a pending state to six callers of `eraseContent`.
 
@@ -46,7 +46,18 @@ A chunk's events can be kept by different members, so a read now merges their an
   This does not cover a last holder that leaves, which the others could notice and repair.
 - **A wiped server's keys.** They are as lost as the contents would have been without an eviction, and the same members return the room. Keys in the server log would decrypt contents without their IDs, parents and senders, and would have to be erased on the replicas too.
   The old chunks stay on the archive, because no message lists them.
-- **A leave behind evicted messages.** A sync that asks for every event gets each after its ancestors, and no reachable server has those. A partial view gets a window instead, which departs from the rule that only a backlog of over 1,000 is skipped.
+
+## Two changes that were withdrawn
+
+| Change | Failure on real servers |
+|---|---|
+| An empty `StoreChunk` freed the chunks of a deleted room | A user left, forgot the room and rejoined it, and a backup from before was then restored. Its stubs named 65 freed chunks, and the other member had evicted too, so `/messages` answered 503 for good. No server knows which backups exist |
+| After a failed fetch, a partial view got a window and its leave | A client that was under ten events behind got none of its five messages, also after the archive had returned. Only a backlog of over 1,000 may be skipped |
+
+The leave now waits for those messages. Keeping the events before a local user's leave until each device has synced them would end that wait.
+
+Still open: a member with two archives evicts without asking, also the second copy of a member with one. If that sole archive is then lost, its client gets 503, because `FetchContents` returns no evicted content.
+To fetch it for the requester would also make each sample of a second-copy check cost up to 16 KiB of the member's link, since the message does not tell a sample from a read.
 
 ## The mirror and the budget
 

@@ -10,13 +10,13 @@ This was found by reading the fixes. It has not been reproduced, and has no test
 |---|---|
 | A bundle of 1b6777a5 leaves a declined room on a server that has written in it | That release marks no room as an invitee's. Only the resolved state tells such a room from one whose kick a heal has canceled, and a log cannot drop its end. It would take an import into a temporary store. The deletion of forgotten rooms removes the copy later |
 
-Three more were settled:
+Three more were examined:
 
 | Fault | Outcome |
 |---|---|
 | Rows that grant no access keep their last readable value after damage without a mirror | [Unavoidable](withheld-rows.md#limits). A stale entry of the upload list fetches no erased file: by its code, `MediaService.openFile` fetches only through a citation that is shown. That has no test |
 | A predecessor's lost invite, or lost and erased join, is not hidden from the account's next holder | [Fixed](permanent-user-ids.md#stored-data). The account's row did have a record |
-| A departed top-level server that may hold a revocation blocks an erasure | [Unavoidable with the present messages](unavoidable-limits.md#a-departed-top-level-server-holds-a-revocation) |
+| A departed top-level server that may hold a revocation blocks an erasure | [Open, because a fix needs a new request](#a-departed-top-level-server-holds-a-revocation) |
 
 One record check of `c93ed7f8` reported two downloads with status 200 whose file was redacted or whose bytes differed. Its output does not say which. The faults included wipes, restores and damage to both copies.
 Two further runs of that seed had no violation.
@@ -59,3 +59,11 @@ Most of these have one cause: a copy is a new, irreversible event, while its ori
 - The checker knows no signed declines, and misses a requested removal of a level that the server drops.
 - `LateDeliveryTest.sideDeliversWithinTwoSecondsOfACut` keeps its room of `org.dunmore.weft.1`. With the ranking of the new version's room ID it takes up to 4,020 ms against 2,900, probably the known fault of `sideDeliversWithinTwoSecondsOfACutInEveryRoom`.
 - A restore over intact data no longer loses events, so a fault test must delete the data first.
+
+## A departed top-level server holds a revocation
+
+An origin holds a moderator's redaction and has left. The top-level server left before that redaction, and holds a demotion that the origin lacks. In one run it demotes that moderator, whose hostile server asks for the proof.
+In the other it demotes another user, and an honest server asks. The top-level server sees the same request in both, with heads but no sender, and may not send the demotion, which the origin has no right to read. So the origin receives the same bytes,
+and if it signs in the second run, it erases a text in the first whose redaction is canceled.
+
+This holds only for the present messages. A request that named the redactions' senders would separate the runs.

@@ -90,14 +90,6 @@ would erase the same text: what is lost is the record of who asked. `ContestedEr
 An origin that queried the other members of its last state, and signed only after a second server's request, passed that test. It kept the texts of honest redactions in `departedOriginWithConcurrentPowerEventSignsByBundles`,
 `FormerMemberErasureTest.departedOriginSignsForTheWriterOfATruncatedBundle` and five seeds of `ErasureChurnTest`, and was reverted.
 
-## A departed top-level server holds a revocation
-
-An origin holds a moderator's redaction and has left. The top-level server left before that redaction, and holds a demotion that the origin lacks. In one run it demotes that moderator, whose hostile server asks for the proof.
-In the other it demotes another user, and an honest server asks. The top-level server sees the same request in both, with heads but no sender, and may not send the demotion, which the origin has no right to read. So the origin receives the same bytes,
-and if it signs in the second run, it erases a text in the first whose redaction is canceled.
-
-This holds only for the present messages. A request that named the redactions' senders would separate the runs.
-
 ## Only withholding members hold a wiped server's room
 
 An event cites its room's events, and a wiped server has none. If every holder withholds them, the server can build no event that any other would accept, so a send

@@ -13,13 +13,14 @@ public final class DeletedRooms {
     public static final int MAX_ROWS_PER_SLICE = 1024;
     private static final int MAX_BYTES_PER_SLICE = 4 << 20;
 
-    /** The tables whose keys start with a room number, except {@link Table#EVICTED_CHUNKS}, whose rows stay until the archives have freed their chunks. */
+    /** The tables whose keys start with a room number. */
     private static final List<Table> ROOM_TABLES = List.of(
             Table.SEGMENTS,
             Table.LONG_TEXTS,
             Table.TAIL_ROWS,
             Table.TEXT_BLOCKS,
             Table.PACKS,
+            Table.EVICTED_CHUNKS,
             Table.EVICTION_CURSORS,
             Table.ERASED_STUBS,
             Table.ARRIVAL_TIMES,

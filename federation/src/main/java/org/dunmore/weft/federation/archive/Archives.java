@@ -16,7 +16,6 @@ import org.dunmore.weft.federation.gateway.HolderCounter;
 import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
-import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.ArchiveMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Archives {
     /** Exceeds the backlog at which a sync skips ahead, so that such a client never waits for an archive. */
     private static final int RESIDENT_EVENT_COUNT = 1024;
-
-    /** How often the events that were kept for lack of a second copy are examined again. */
-    private static final long REWIND_INTERVAL_MILLIS = 24 * 3_600_000;
 
     private final NodeContext context;
     private final PeerManager peers;
@@ -38,10 +34,9 @@ public final class Archives {
     private final ArchiveHost host;
     private final ArchiveAuditor auditor;
     private final StubRestorer restorer;
-    private final ChunkReleaser releaser;
+    private final EvictionPasses passes;
     private ObjIntConsumer<Room> evictionListener = (_, _) -> {};
     private @Nullable EvictionRound round;
-    private long nextRewindMillis = Scheduler.DISTANT_PAST;
 
     /** {@code pollRequester} makes the driver poll soon. A client's read can start a fetch outside of any poll. */
     public Archives(
@@ -60,9 +55,9 @@ public final class Archives {
                 settings,
                 peers::isStorageAvailable,
                 (room, position) -> round != null && round.isEvicting(room, position));
-        releaser = new ChunkReleaser(context, archives, peers::isStorageAvailable);
         auditor = new ArchiveAuditor(context, archives);
         restorer = new StubRestorer(context);
+        passes = new EvictionPasses(context);
         context.rooms()
                 .getFetchedChunks()
                 .setFetcher(new ChunkFetcher(context, archives, this::getChannel, auditor, pollRequester));
@@ -113,32 +108,17 @@ public final class Archives {
     /** Keeps the last {@code residentCount} events of each room. */
     public CompletableFuture<EvictionReport> evictHistory(long targetBytes, int residentCount) {
         pollRequester.run();
-        if (archives.isEmpty() || !releaser.isIdle()) {
-            return CompletableFuture.completedFuture(new EvictionReport(
-                    0,
-                    archives.isEmpty()
-                            ? "storage.archives names no server"
-                            : "an archive has yet to confirm that it has freed the chunks of a deleted room",
-                    false));
+        if (archives.isEmpty()) {
+            return CompletableFuture.completedFuture(new EvictionReport(0, "storage.archives names no server", false));
         }
         round = new EvictionRound(
-                context, holders, archives, this::getChannel, evictionListener, targetBytes, residentCount);
-        return round.startRound(this::rewindCursorsIfDue);
+                context, holders, passes, archives, this::getChannel, evictionListener, targetBytes, residentCount);
+        return round.startRound();
     }
 
-    /** Returns whether it has rewound them. */
-    private boolean rewindCursorsIfDue() {
-        boolean isDue = context.scheduler().getNow() >= nextRewindMillis;
-        if (isDue) {
-            nextRewindMillis = context.scheduler().getNow() + REWIND_INTERVAL_MILLIS;
-            context.rooms().getRooms().forEach(room -> room.getEvictedHistory().rewindCursor());
-        }
-        return isDue;
-    }
-
-    /** Returns whether the key of a chunk with an erased content, or of a deleted room, is still stored. */
+    /** Returns whether the key of a chunk with an erased content is still stored. */
     public boolean hasUnfinishedErasures() {
-        return !restorer.isIdle() || !releaser.isIdle();
+        return !restorer.isIdle();
     }
 
     /** See {@link ArchiveAuditor#getMissingCounts}. */

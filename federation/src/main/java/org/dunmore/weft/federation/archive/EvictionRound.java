@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
@@ -40,6 +39,7 @@ final class EvictionRound {
 
     private final NodeContext context;
     private final HolderCounter holders;
+    private final EvictionPasses passes;
     private final List<ArchiveChannel> archives;
     private final Function<String, ArchiveChannel> channels;
     private final ObjIntConsumer<Room> evictionListener;
@@ -50,12 +50,12 @@ final class EvictionRound {
     private final CompletableFuture<EvictionReport> report = new CompletableFuture<>();
     private long evictedBytes;
     private final List<Room> undeliveredRooms = new ArrayList<>();
-    private BooleanSupplier cursorRewinder = () -> false;
     private @Nullable Batch runningBatch;
 
     EvictionRound(
             NodeContext context,
             HolderCounter holders,
+            EvictionPasses passes,
             List<ArchiveChannel> archives,
             Function<String, ArchiveChannel> channels,
             ObjIntConsumer<Room> evictionListener,
@@ -64,15 +64,14 @@ final class EvictionRound {
         this.evictionListener = evictionListener;
         this.context = context;
         this.holders = holders;
+        this.passes = passes;
         this.archives = archives;
         this.channels = channels;
         this.targetBytes = targetBytes;
         this.residentCount = residentCount;
     }
 
-    /** {@code rewinder} runs when no room has a further segment, and returns whether it has rewound their cursors. */
-    CompletableFuture<EvictionReport> startRound(BooleanSupplier rewinder) {
-        cursorRewinder = rewinder;
+    CompletableFuture<EvictionReport> startRound() {
         addAllRooms();
         return report;
     }
@@ -115,14 +114,15 @@ final class EvictionRound {
         Candidate candidate = candidates.poll();
         if (evictedBytes >= targetBytes) {
             finishRound("", false);
-        } else if (candidate == null && cursorRewinder.getAsBoolean()) {
+        } else if (candidate == null && passes.startNextPassIfDue()) {
             undeliveredRooms.clear();
             addAllRooms();
         } else if (candidate == null) {
             finishRound(
                     describeRemainder(),
-                    undeliveredRooms.stream()
-                            .allMatch(room -> listOtherMembers(room).isEmpty()));
+                    passes.isConclusive()
+                            && undeliveredRooms.stream()
+                                    .allMatch(room -> listOtherMembers(room).isEmpty()));
         } else if (candidate.room.isDeleted()) {
             scheduleStep(this::selectRoom);
         } else if (candidate.hasDeliveredOwnEvents) {
@@ -144,6 +144,9 @@ final class EvictionRound {
         if (!undeliveredRooms.isEmpty()) {
             return "no other member has confirmed this server's events in " + undeliveredRooms.size()
                     + " of the rooms with old history (a sole archive does not count)";
+        }
+        if (!passes.isConclusive()) {
+            return "a member that may hold the second copy of old history did not answer, and is asked again after a day or a start";
         }
         return archives.size() > 1
                 ? "no further history can be evicted"
@@ -192,14 +195,17 @@ final class EvictionRound {
             return;
         }
         runningBatch = batch;
-        var _ = new SecondCopyCheck(
-                        context.scheduler(),
-                        room,
-                        room.getEvictedHistory().listRuns(startPosition, endPosition),
-                        listOtherMembers(room))
-                .startCheck()
+        SecondCopyCheck check = new SecondCopyCheck(
+                context.scheduler(),
+                room,
+                room.getEvictedHistory().listRuns(startPosition, endPosition),
+                listOtherMembers(room));
+        var _ = check.startCheck()
                 .thenAccept(provenPositions -> scheduleStep(() -> {
                     if (provenPositions.isPresent()) {
+                        if (check.isInconclusive()) {
+                            passes.recordInconclusiveCheck();
+                        }
                         extendBatch(
                                 new Batch(candidate, startPosition, endPosition, provenPositions.get()::get),
                                 startPosition,

@@ -14,7 +14,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/** The chunks that an archive stores, and their size for each owner. */
+/** The chunks that an archive stores, and their size for each owner. None is deleted, because any backup of its owner may name it. */
 public record HostedChunks(KeyValueStore store) {
     /** The store's bytes for a chunk beyond its ciphertext. */
     private static final int ROW_OVERHEAD_BYTES = 128;
@@ -50,7 +50,7 @@ public record HostedChunks(KeyValueStore store) {
         return store.get(createKey(ownerName, chunkName));
     }
 
-    /** An empty {@code ciphertext} deletes the chunk. Any other is refused if the owner would exceed {@code quotaBytes}. */
+    /** Returns false, without a change, if the owner would exceed {@code quotaBytes}. */
     boolean tryStoreChunk(String ownerName, byte[] chunkName, byte[] ciphertext, long quotaBytes) {
         byte[] key = createKey(ownerName, chunkName);
         byte[] totalKey =
@@ -58,15 +58,13 @@ public record HostedChunks(KeyValueStore store) {
         byte[] replaced = store.get(key);
         byte[] storedTotal = store.get(totalKey);
         long totalBytes = (storedTotal == null ? 0 : ByteReader.getLong(storedTotal, 0))
-                + (ciphertext.length == 0 ? 0 : ROW_OVERHEAD_BYTES + ciphertext.length)
+                + ROW_OVERHEAD_BYTES
+                + ciphertext.length
                 - (replaced == null ? 0 : ROW_OVERHEAD_BYTES + replaced.length);
-        if (ciphertext.length == 0) {
-            store.delete(key);
-        } else if (totalBytes <= quotaBytes) {
-            store.put(key, ciphertext);
-        } else {
+        if (totalBytes > quotaBytes) {
             return false;
         }
+        store.put(key, ciphertext);
         store.put(totalKey, new ByteWriter().writeLong(totalBytes).toByteArray());
         return true;
     }

@@ -33,6 +33,7 @@ final class SecondCopyCheck {
     private final BitSet provenPositions = new BitSet();
     private final CompletableFuture<Optional<BitSet>> result = new CompletableFuture<>();
     private boolean hasAnswer;
+    private boolean hasSilentMember;
 
     SecondCopyCheck(Scheduler scheduler, Room room, List<List<Integer>> runs, List<ArchiveChannel> members) {
         this.scheduler = scheduler;
@@ -50,6 +51,11 @@ final class SecondCopyCheck {
     CompletableFuture<Optional<BitSet>> startCheck() {
         askNextMember();
         return result;
+    }
+
+    /** Returns whether a member that has not answered may hold a run that is unproven. */
+    boolean isInconclusive() {
+        return hasSilentMember && !unprovenRuns.isEmpty();
     }
 
     private void askNextMember() {
@@ -86,6 +92,7 @@ final class SecondCopyCheck {
         List<Integer> page = positions.subList(0, Math.min(positions.size(), ArchiveMessage.MAX_LIST_LENGTH));
         var _ = member.fetchContents(room, page, false).thenAccept(contents -> {
             contents.contentsByPosition().keySet().forEach(heldPositions::set);
+            hasSilentMember |= contents.answerCount() == 0;
             scheduler.scheduleAction(
                     scheduler.getNow() + computePauseMillis(member, page, contents),
                     contents.answerCount() == 0

@@ -77,33 +77,49 @@ class SoleArchiveTest {
         assertThat(countStubs(3)).isGreaterThan(2500);
     }
 
+    /** An exhausted round makes the disk budget drop the mirror. */
     @Test
-    void archiveFreesTheChunksOfADeletedRoomAlsoAfterAnOutageAndARestart() {
+    void roundIsNotExhaustedIfTheOnlyOtherHolderWasUnreachable() {
+        startFederation(1);
+        fixture.sendMessages(0, 3000);
+        fixture.awaitConvergence(MEMBER_INDEXES);
+        runRound(0);
+        runRound(1);
+        fixture.splitNetwork(3);
+
+        assertThat(runRound(2).isExhausted()).isFalse();
+        assertThat(runRound(2).isExhausted()).isFalse();
+        assertThat(countStubs(2)).isZero();
+
+        fixture.getNetwork().healNetwork();
+        fixture.restartServer(2, _ -> {});
+        simulation.runFor(30_000);
+        assertThat(runRound(2).isExhausted()).isTrue();
+        assertThat(countStubs(2)).isGreaterThan(2500);
+        assertThat(runRound(3).isExhausted()).isTrue();
+        assertThat(countStubs(3)).isZero();
+    }
+
+    @Test
+    void backupFromBeforeTheDeletionOfARoomReadsItsEvictedHistory() {
         startFederation(1);
         fixture.sendMessages(0, 3000);
         fixture.awaitConvergence(MEMBER_INDEXES);
         evictOnEachMember();
         SimulatedServer server = fixture.getServer(2);
-        assertThat(getHostedBytes(server)).isPositive();
-        fixture.splitNetwork(ARCHIVE_INDEX);
+        // A snapshot has only synced writes, and a send syncs the eviction.
+        fixture.sendMessage(2);
+        SimulatedServer.Snapshot backup = server.takeSnapshot();
         fixture.setMembership(2, 2, "leave");
         server.getNode().startDeletingRooms(_ -> true);
         simulation.runUntil(() -> server.findRoom(fixture.roomId()) == null, 600_000, () -> "the room is not deleted");
-        simulation.runFor(60_000);
-        fixture.restartServer(2, _ -> {});
-        simulation.runFor(60_000);
+        simulation.runFor(600_000);
+        assertThat(server.getProcess().disk.listKeys(Table.EVICTED_CHUNKS.createKey()))
+                .isEmpty();
 
-        fixture.getNetwork().healNetwork();
+        fixture.restartServer(2, _ -> server.restoreBackup(backup));
 
-        simulation.runUntil(
-                () -> server.getProcess()
-                        .disk
-                        .listKeys(Table.EVICTED_CHUNKS.createKey())
-                        .isEmpty(),
-                600_000,
-                () -> "the keys of the deleted room are still stored");
-        assertThat(getHostedBytes(server)).isZero();
-        assertThat(EvictionRule.checkRoom(simulation, fixture.getServer(1), fixture.getRoom(1), true))
+        assertThat(EvictionRule.checkRoom(simulation, server, fixture.getRoom(2), true))
                 .isGreaterThan(2500);
     }
 
@@ -139,9 +155,9 @@ class SoleArchiveTest {
                         : process.getArchives().evictHistory(targetBytes, EvictedHistory.SEGMENT_LENGTH)));
     }
 
-    private void runRound(int index) {
+    private EvictionReport runRound(int index) {
         startRound(index, Long.MAX_VALUE);
-        simulation.awaitResult(rounds.get(index));
+        return simulation.awaitResult(rounds.get(index));
     }
 
     private void evictOnEachMember() {
@@ -154,13 +170,5 @@ class SoleArchiveTest {
         return IntStream.range(0, room.getLength())
                 .filter(position -> room.getEvent(position).isEvicted())
                 .count();
-    }
-
-    private long getHostedBytes(SimulatedServer owner) {
-        return fixture.getServer(ARCHIVE_INDEX)
-                .getProcess()
-                .getArchives()
-                .getHostedBytesByOwner()
-                .get(owner.getName());
     }
 }

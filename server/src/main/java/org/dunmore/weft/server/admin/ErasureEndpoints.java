@@ -85,7 +85,7 @@ record ErasureEndpoints(AdminContext context, RoomEndpoints rooms, DiskPurger pu
                         throw new MatrixException(
                                 503,
                                 "M_UNKNOWN",
-                                "the disk is purged, but still has the key of an evicted text that is erased, or whose room is deleted; repeat the command when the servers of storage.archives are reachable");
+                                "the disk is purged, but still has the key of an erased text that was evicted; repeat the command when a server of storage.archives is reachable");
                     }
                 })
                 .thenApply(unconfirmed -> Response.fromJson(Map.of(

@@ -234,7 +234,11 @@ class DiskBudgetTest extends FederationFixture {
         JsonNode timeline =
                 dave.get(path + response.path("next_batch").asString()).at("/rooms/leave/" + roomId + "/timeline");
         assertThat(timeline.path("limited").asBoolean()).isFalse();
-        assertThat(timeline.path("events").valueStream().map(event -> event.path("event_id").asString())).hasSize(2).startsWith(firstId);
+        assertThat(timeline.path("events")
+                        .valueStream()
+                        .map(event -> event.path("event_id").asString()))
+                .hasSize(2)
+                .startsWith(firstId);
     }
 
     @Test
