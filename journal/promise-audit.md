@@ -372,3 +372,63 @@ Servers 1 and 5 run `request_flood`. In the split, d writes 40,000 events to thr
 | With ranges, without the floods or without the fall | 25 s each |
 
 The cause is not established. A stream seems to stay on the collapsed link, and `RoomFetcher.isLinkUnused` adds no link to a metered peer. Three runs that forced the gap onto that link without floods took 26 to 34 s.
+
+# The second record check
+
+The script now also starts hostile servers and servers of 1b6777a5, upgrades a whole federation under faults, replaces a lost key with the recovery key, and lets two servers evict.
+Its author wrote none of the product's code that it checks. All runs are single, on six to eight real servers and a shared 32-core machine at a load average of 30 to 160, which left time for only 4 to 17 faults a run.
+
+## New rules
+
+A run plants up to 33 more faults in its record, one for each new kind of finding, and fails if one is not found.
+
+| Subject | Rules |
+|---|---|
+| Hostile servers | No accepted message of an honest user that the user did not send; no altered or rejected event in a response; no effect of a hostile user's redaction of others; no honest server throttled. Floods of valid events end at the last heal, and other attacks after it |
+| Processes | No server exits by itself, and `weft key recover` succeeds |
+| Sliding sync | The rules of `/sync` for events, redactions, state, unread counts and account data. A new connection may repeat events |
+| To-device messages | Once and in order; repeated only after a rollback; lost only with the origin's unreplicated writes |
+| One-time keys | Each was uploaded, and is issued once, with the exception of LIMIT-18. A device with a fallback key always yields a key. All servers end with its device keys |
+| Receipts | In a room with one writer: never beyond what was read, never backward without a rollback, private ones never shared, and the last one everywhere |
+| Push | Every mention reaches a gateway that fails a fifth of its requests, and is repeated only around a fault of its server |
+| Room upgrades | For each of the three versions, all members end in one new room with the topic, the levels and a concurrent ban, and can read the old one |
+| Retention | Hidden neither early nor 10 s late, never shown again, and at last hidden everywhere, while state stays |
+| Eviction | All other rules, on servers with a budget of 2 MiB. They had evicted 9,216 to 21,759 events |
+
+Three expectations of the model were corrected after they had fired:
+
+| Seed | Correction | Basis |
+|---|---|---|
+| 9306 | A contested redaction by another user of the target's server may be without effect. It was always effective | The design lets only an author's own redaction act unconditionally ([rule 3](../docs/spec/history.md#redactions)) |
+| 9304 | Stored power levels of a frozen room version equal the request without the creator | An error in the new rule: clients see the creator at 100 |
+| 9308 | A hostile user's redaction of a merge event has no effect | The model crashed on it |
+
+## Findings
+
+| Seed | Fault | Result |
+|---|---|---|
+| 9303 | Between `weft key recover` and the first returned record, the log was neither locked nor delivering. The recovery ended, and valid tokens got 401. In the simulator, a split at that moment made this last | Fixed: an unlock counts as evidence of records, as a delivery does. I expected the same interval after a plain wipe, but its test passed without a fix |
+| 9303, 9307 | After a wipe or a rebuild, a room returned before its members' pushers, and four mentions were never pushed | Fixed: the scan waits for the rows, and in a room without a pusher for as long as rows may return |
+| 9411 | Eviction deleted transaction IDs, so a repeated send wrote a second event | Fixed: that row stays. At 72,000 messages, half of them local, a budget of 10 MiB ended at 11 MiB, against 7 before. Both peaked at 19. These are single samples between purges, so the cost is not established |
+| 9403, 9409, 9431 | After a lost key, a retried send writes a second event, because the tags' secret derives from that key | Open (DATA-12), and the rule still fires. A fix needs tags under a secret that the recovery key returns, and so a second form of tag |
+| 9422 | Two servers of 1b6777a5 confirmed none of 13 moderators' redactions in the room that `false_summary` attacked | Open (DATA-13). Origins of this release erased theirs. The cause is not established; that release waits until the room has caught up |
+| 9414 | Two pages skipped events after a rejoin beside a concurrent ban | Both came from a server that still ran 1b6777a5. It looks like the fault that `ConcurrentRejoinTest` covers |
+
+## Runs
+
+| Commit | Seeds | Setting | Other violations |
+|---|---|---|---|
+| 376f57a2, bad2377b, 80091ecf, 354e242c | 9304, 9402, 9414; 9306, 9424 | Rolling upgrade from 1b6777a5; from d202f780. No confirmed event was lost | 0 |
+| 376f57a2, bad2377b, 80091ecf, 354e242c | 9305, 9308, 9404, 9422 | Servers of 1b6777a5 and hostile ones | 0 |
+| 376f57a2, 80091ecf, 354e242c, 1e153857 | 9303, 9403, 9407, 9409, 9415, 9427, 9431 | A lost key; five beside hostile servers | 0 |
+| bad2377b, 80091ecf, 1e153857 | 9307, 9405, 9411, 9417, 9429 | Eviction beside hostile servers | 0 |
+| 1e153857 | 9433 | Restores beside two hostile servers | 0 |
+
+The runs had 21,000 to 65,000 requests each, and together used all ten hostile behaviors.
+
+Three servers of each of 9055715, d310361, 1b6777a5 and d202f780 wrote about 4,870 events across a split. Each killed data directory, and each backup on an empty disk, was then opened in isolation.
+Histories, state, verdicts, logins, transaction IDs, invites, account data, aliases and files were unchanged.
+
+A replica had once been gone 10 s after another server's `weft key recover`. Five repetitions of those commands, and the seven runs with a lost key, had no exit. Its log was overwritten, so the cause is unknown.
+
+Not covered: real Olm sessions, bundles, power losses, thin links, application services, and the new features during a rolling upgrade.
