@@ -45,6 +45,7 @@ import org.dunmore.weft.server.storage.CommitGate;
 import org.dunmore.weft.server.transport.Sockets;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -180,8 +181,9 @@ class HttpServerTest implements CommitGate {
         startServer(HttpLimits.DEFAULT);
         String body = IntStream.range(0, 40_000).mapToObj(Integer::toString).collect(Collectors.joining());
         String request = "PUT /echo/%s HTTP/1.%d\r\ncontent-length: " + body.length() + "\r\n\r\n" + body;
-        assertThat(exchangeMessages(request.formatted("a", 1) + request.formatted("b", 0)))
-                .containsSubsequence("a" + body, "b" + body);
+        String responses = exchangeMessages(request.formatted("a", 1) + request.formatted("b", 0));
+        // containsSubsequence takes 15 s for strings of this length.
+        assertThat(responses.indexOf("a" + body)).isNotNegative().isLessThan(responses.indexOf("b" + body));
         waitUntil(() -> server.requestPool.getUsedAmount() == 0);
     }
 
@@ -458,6 +460,8 @@ class HttpServerTest implements CommitGate {
     }
 
     @Test
+    @Tag("slow")
+    @Timeout(300) // Filling the kernel's send buffer with key updates takes 15 s of CPU time.
     void tlsServesALargeResponseButClosesOnUnreadKeyUpdates() throws Exception {
         startTlsServer(LIMITS);
         SSLContext client = SSLContext.getInstance("TLSv1.3");
