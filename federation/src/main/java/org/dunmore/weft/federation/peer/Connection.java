@@ -221,20 +221,19 @@ public final class Connection {
     }
 
     /**
-     * Returns whether several packets have no response, on a camp's uplink or for longer than an empty link needs. Further
-     * events then wait for grants. A socket would take all that a cut holds up, and send it at once when the link returns.
+     * Returns whether several packets have no response: on a camp's uplink, or on its downlink for longer than that needs when
+     * empty. Further events then wait for grants. A socket would take all that a cut holds up, and send it at once when the
+     * link returns. Between larger sites, the grants would delay live events after each lost packet.
      */
     public boolean hasUnansweredBacklog() {
-        long dueMillis = scheduler.getNow()
-                - ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS
-                - peer.path.getUncongestedRoundTripMillis();
-        return peer.isOverWan()
-                && sentBytes - sentBytesWhenHeard > MAX_UNANSWERED_BYTES
-                && (getUnansweredSinceMillis() < dueMillis || leavesCamp());
-    }
-
-    private boolean leavesCamp() {
-        return owner.getOwnSiteSize() <= SiteMap.MAX_CAMP_SIZE && owner.getSiteSize(peer) > SiteMap.MAX_CAMP_SIZE;
+        if (!peer.isOverWan() || sentBytes - sentBytesWhenHeard <= MAX_UNANSWERED_BYTES) {
+            return false;
+        }
+        boolean isAtCamp = owner.getOwnSiteSize() <= SiteMap.MAX_CAMP_SIZE;
+        boolean isPeerAtCamp = owner.getSiteSize(peer) <= SiteMap.MAX_CAMP_SIZE;
+        long responseMillis = ResponseTimeout.ACKNOWLEDGE_DELAY_MILLIS + peer.path.getUncongestedRoundTripMillis();
+        return isAtCamp != isPeerAtCamp
+                && (isAtCamp || getUnansweredSinceMillis() < scheduler.getNow() - responseMillis);
     }
 
     public boolean awaitsPong() {
