@@ -147,11 +147,12 @@ public final class RangeScheduler {
             return 0;
         }
         long probeCount = Math.clamp(source.backlogCount / PROBE_DIVISOR, minCount, 4L * minCount);
-        double count = probeCount;
+        double count = (double) probeCount;
         if (source.rate > 0) {
             double deadlineMillis = computeDeadlineMillis(source, sources);
             double workMillis = Math.min(deadlineMillis, 2.0 * MIN_WORK_CYCLES * cycleMillis);
-            count = Math.min(source.rate * workMillis / 1000, probeCount + MAX_GROWTH_FACTOR * source.deliveredCount)
+            count = Math.min(source.rate * workMillis / 1000, (double)
+                            (probeCount + MAX_GROWTH_FACTOR * source.deliveredCount))
                     - source.owedCount;
             boolean needsLeastRange = source.estimateMillis(source.owedCount + minCount) > deadlineMillis
                     ? streamFasterSources(source, sources).findAny().isEmpty()

@@ -208,11 +208,6 @@ public final class TreeDissemination implements Dissemination {
         return siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered && !topology.isAtRemoteCamp(peer);
     }
 
-    @Override
-    public boolean isAtCamp(Peer peer) {
-        return topology.isAtCamp(peer);
-    }
-
     /** Any member can win with an event that it has shown to nobody else, so only this server's own choices count. */
     @Override
     public void recordLateTree(Peer winner) {

@@ -57,6 +57,8 @@ final class PathEstimator {
                 && millis >= SITE_ROUND_TRIP_MILLIS
                 && (afterOutage || millis >= 4 * SITE_ROUND_TRIP_MILLIS);
         boolean newRoute = leftSite || (needsHandshakeSample() && isSimilar(millis, steadyPingMillis));
+        // The pings' delay was that of the longer route.
+        queueDelayMillis = newRoute ? 0 : queueDelayMillis;
         steadyPingCount = 0;
         pongRoundTripMillis = Long.MAX_VALUE;
         pongCount = 0;

@@ -41,9 +41,6 @@ public interface Dissemination {
     /** Returns whether this server may add the link from {@code peer} to those that carry a gap, on behalf of its own site. */
     boolean mayAddLink(Peer peer);
 
-    /** Returns whether all paths to {@code peer} probably share one thin uplink. */
-    boolean isAtCamp(Peer peer);
-
     /** Records that {@code winner} delivered events that the tree had not delivered in time. */
     void recordLateTree(Peer winner);
 

@@ -153,8 +153,8 @@ final class RoomFetcher implements Subscription.Listener {
             return false;
         }
         List<InboundStream> gapStreams = streams.listRemoteGapStreams();
-        if (gapStreams.isEmpty() && !tree.isAtCamp(peer)) {
-            // Another site is receiving the gap, and would pass it on later. A camp's uplink should carry one copy.
+        if (gapStreams.isEmpty()) {
+            // Another site is receiving the gap, and would pass it on later.
             gapStreams = streams.listReportingStreams(true);
         }
         return !gapStreams.isEmpty()
