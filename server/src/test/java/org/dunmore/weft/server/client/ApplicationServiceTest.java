@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
 
 class ApplicationServiceTest {
@@ -306,6 +307,7 @@ class ApplicationServiceTest {
     }
 
     @Test
+    @Timeout(120)
     void longResponseAcknowledgesATransaction() throws InterruptedException {
         serviceResponse = " ".repeat(1 << 20);
 
@@ -340,6 +342,7 @@ class ApplicationServiceTest {
                 .containsExactly("rooms/#sms_local:a.test", "rooms/#sms_remote:a.test", "rooms/#sms_invalid:a.test");
         service.stop(0);
         amal.joinRoom("#sms_down:a.test").assertError(502, "M_UNKNOWN");
+        cy.get("/directory/room/#sms_down:a.test").assertError(502, "M_UNKNOWN");
     }
 
     @Test

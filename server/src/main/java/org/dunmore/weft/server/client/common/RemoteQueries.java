@@ -62,7 +62,9 @@ public final class RemoteQueries {
         return askPeer(serverName, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
                 .thenApply(result -> {
                     if (result != null && result.has("errcode")) {
-                        throw MatrixException.createNotFoundError(serverName + " has no such " + type);
+                        throw result.get("errcode").stringValue("").equals("M_UNKNOWN")
+                                ? new MatrixException(502, "M_UNKNOWN", serverName + " failed to look up the " + type)
+                                : MatrixException.createNotFoundError(serverName + " has no such " + type);
                     }
                     try {
                         if (result != null) {

@@ -234,8 +234,12 @@ public final class Aliases {
 
     /** A peer's query cannot wait, so the peer repeats it while an application service creates {@code alias}. */
     private ObjectNode answerQuery(String alias) {
-        if (!awaitCreation(alias).isDone()) {
+        CompletableFuture<Void> creation = awaitCreation(alias);
+        if (!creation.isDone()) {
             throw RemoteQueries.createPendingError();
+        }
+        if (creation.isCompletedExceptionally() && creation.exceptionNow() instanceof MatrixException failure) {
+            throw failure;
         }
         return resolveLocalAlias(alias);
     }
