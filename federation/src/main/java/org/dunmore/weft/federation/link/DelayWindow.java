@@ -213,7 +213,7 @@ final class DelayWindow {
             if (exceedsTarget(sample.reverseQueueMillis)) {
                 // Each packet behind a lost one is acknowledged by itself, so an overshoot also costs the other
                 // direction.
-                usedBytes = Math.min(usedBytes, sample.deliveredBytes);
+                usedBytes = Math.min(usedBytes, (double) sample.deliveredBytes);
                 gain = Math.min(gain, LATE_STARTUP_GAIN);
             }
             long estimateBytes = (long) (usedBytes * gain) + incrementBytes;

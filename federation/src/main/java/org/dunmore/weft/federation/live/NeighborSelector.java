@@ -98,7 +98,8 @@ final class NeighborSelector {
         }
         for (Peer candidate : nearCount < NEIGHBOR_COUNT ? failed : List.<Peer>of()) {
             // The top server of a site must find a candidate in it before a gap starts to cross from another site.
-            boolean likelyParent = orphaned || (hasOnlyCamps && !topology.isAtRemoteCamp(candidate))
+            boolean lacksBetterParent = orphaned || (hasOnlyCamps && !topology.isAtRemoteCamp(candidate));
+            boolean likelyParent = lacksBetterParent
                     ? topology.getRankInSite(candidate) < RoomTopology.GATEWAY_COUNT
                     : nearCount == 0 && candidate.getDistanceClass() == 0;
             if (likelyParent || topology.getRankInSite(candidate) < 2 * RoomTopology.GATEWAY_COUNT) {

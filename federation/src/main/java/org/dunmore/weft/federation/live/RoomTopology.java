@@ -94,9 +94,9 @@ final class RoomTopology {
         return remoteSites;
     }
 
-    /** Returns those of {@link #getRemoteSites} that may add a link to this server's site. Two camps add none to each other. */
-    List<List<Peer>> listContactSites() {
-        return isAtCamp(self)
+    /** Returns {@link #getRemoteSites}. If {@code sparesCamps}, the list of a camp omits the other camps. */
+    List<List<Peer>> listContactSites(boolean sparesCamps) {
+        return sparesCamps && isAtCamp(self)
                 ? remoteSites.stream()
                         .filter(site -> !isAtCamp(site.getFirst()))
                         .toList()

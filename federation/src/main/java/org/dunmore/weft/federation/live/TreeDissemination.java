@@ -26,6 +26,8 @@ import org.dunmore.weft.federation.wire.Message.LinkMode;
  */
 public final class TreeDissemination implements Dissemination {
     private static final int MAX_RELAYED_CANDIDATE_COUNT = 4;
+    /** Half of P4's 60 s at 256 kbit/s. */
+    private static final int MIN_GAP_BYTES_FOR_CAMP_LINKS = 1_000_000;
 
     private final RoomReplica replica;
     private final PeerManager peers;
@@ -85,7 +87,9 @@ public final class TreeDissemination implements Dissemination {
         directDelivery.detectFailure(now);
         long nextMillis = selector.updateSelection(now);
         boolean contactsLinked = contacts.updateContacts(
-                getSiteRank() < RoomTopology.GATEWAY_COUNT && !metered ? topology.listContactSites() : List.of(),
+                getSiteRank() < RoomTopology.GATEWAY_COUNT && !metered
+                        ? topology.listContactSites(sparesCamps())
+                        : List.of(),
                 getSiteRank(),
                 replica.getRoom(),
                 replica.isLargeGapPending(),
@@ -201,11 +205,13 @@ public final class TreeDissemination implements Dissemination {
         return topology.getRankInSite(peer);
     }
 
-    /** The uplink of a camp is the thinnest link, and has its own gaps to carry. */
     @Override
     public boolean mayAddLink(Peer peer) {
         int siteCount = topology.getRemoteSites().size();
-        return siteCount > 1 && siteCount <= SiteContacts.MAX_SITE_COUNT && !metered && !topology.isAtRemoteCamp(peer);
+        return siteCount > 1
+                && siteCount <= SiteContacts.MAX_SITE_COUNT
+                && !metered
+                && !(sparesCamps() && topology.isAtRemoteCamp(peer));
     }
 
     /** Any member can win with an event that it has shown to nobody else, so only this server's own choices count. */
@@ -259,6 +265,11 @@ public final class TreeDissemination implements Dissemination {
                 && topology.getCandidates().stream().noneMatch(indirectPresence::hasPath)) {
             topology.getCandidates().stream().limit(MAX_RELAYED_CANDIDATE_COUNT).forEach(dials::requestRelay);
         }
+    }
+
+    /** A camp's uplink has its own gaps to carry. But a small site may have a wide link, which a long transfer should find. */
+    private boolean sparesCamps() {
+        return replica.getPendingBytes() < MIN_GAP_BYTES_FOR_CAMP_LINKS;
     }
 
     private void setLinkModes(long now) {

@@ -202,7 +202,11 @@ public final class RoomReplica {
     }
 
     public boolean isLargeGapPending() {
-        return (long) getPendingEventCount() * fetchScheduler.getEventBytes() >= GapSize.LARGE_BYTES;
+        return getPendingBytes() >= GapSize.LARGE_BYTES;
+    }
+
+    public long getPendingBytes() {
+        return (long) getPendingEventCount() * fetchScheduler.getEventBytes();
     }
 
     /** Returns the streams through which events are on their way. */
