@@ -158,8 +158,7 @@ final class RoomFetcher implements Subscription.Listener {
             gapStreams = streams.listReportingStreams(true);
         }
         return !gapStreams.isEmpty()
-                && (remoteLeadBytes >= SUPPLIER_LEAD_BYTES
-                        || streams.listReportingStreams(false).isEmpty())
+                && suppliesSite()
                 && gapStreams.size() < RangeScheduler.MAX_SOURCES
                 && gapStreams.stream()
                         .allMatch(stream -> stream.supportsRanges() && !mayShareLink(peer, stream.link.getPeer()))
@@ -171,6 +170,13 @@ final class RoomFetcher implements Subscription.Listener {
                                         || (!stream.isCaughtUp()
                                                 && stream.ranges.getMode() == InboundRanges.Mode.FOLLOWING
                                                 && !streams.isSilent(stream.connection))));
+    }
+
+    /** Several servers of a site can each report a gap. The top one does not wait, or they would all wait for each other. */
+    private boolean suppliesSite() {
+        return tree.getSiteRank() == 0
+                || remoteLeadBytes >= SUPPLIER_LEAD_BYTES
+                || streams.listReportingStreams(false).isEmpty();
     }
 
     /** Records a large pack with new events, and ends the fetches that assumed that {@code peer} had stalled. */
