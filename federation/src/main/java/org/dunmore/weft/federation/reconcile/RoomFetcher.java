@@ -38,6 +38,9 @@ final class RoomFetcher implements Subscription.Listener {
     /** With this {@link #remoteLeadBytes}, this server and no other supplies its site. */
     private static final int SUPPLIER_LEAD_BYTES = 8 * GapSize.LARGE_BYTES;
 
+    /** A link with a shorter round trip is usually wider than one core imports, and reaches its rate at once. */
+    private static final int SHORT_ROUND_TRIP_MILLIS = 20;
+
     private final RangePlan plan;
     private final FetchScheduler scheduler;
     private final Dissemination tree;
@@ -52,6 +55,9 @@ final class RoomFetcher implements Subscription.Listener {
 
     /** How many more bytes of the present gap have come from other sites than from servers of this one. */
     private long remoteLeadBytes;
+
+    /** Since when the import has waited for the packs of a gap at every update. */
+    private long importIdleSinceMillis = Scheduler.NEVER;
 
     RoomFetcher(
             FetchScheduler scheduler,
@@ -81,6 +87,8 @@ final class RoomFetcher implements Subscription.Listener {
         if (remoteLeadBytes != 0 && streams.listRemoteGapStreams().isEmpty()) {
             remoteLeadBytes = 0;
         }
+        importIdleSinceMillis =
+                gapReported && !streams.hasQueuedPacks() ? Math.min(importIdleSinceMillis, now) : Scheduler.NEVER;
         updateParent(links, now);
         List<Candidate> candidates = new ArrayList<>();
         boolean anyMissing = plan.updateRanges(lastStallMillis, now);
@@ -107,7 +115,7 @@ final class RoomFetcher implements Subscription.Listener {
                                         > 2 * link.getPeer().getPeriodMillis())) {
                     requireNonNull(connection).measureQueueDelay();
                 }
-                candidates.add(createCandidate(link, Math.max(missingSinceMillis, lastStallMillis), gapReported));
+                candidates.add(createCandidate(link, Math.max(missingSinceMillis, lastStallMillis), gapReported, now));
             }
         }
         candidates.sort(Comparator.comparingInt(
@@ -120,7 +128,7 @@ final class RoomFetcher implements Subscription.Listener {
         return anyMissing;
     }
 
-    private Candidate createCandidate(RoomLink link, long missingSinceMillis, boolean gapReported) {
+    private Candidate createCandidate(RoomLink link, long missingSinceMillis, boolean gapReported, long now) {
         Peer peer = link.getPeer();
         FetchSource source = link.getSubscription().source;
         Relation relation = getRelation(link);
@@ -135,7 +143,16 @@ final class RoomFetcher implements Subscription.Listener {
                 relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
                 getWaitStartMillis(peer, missingSinceMillis),
                 soleContact || (usable && source.hasTarget() && hasSlowStart(peer) && isGapSourceSilent(gapReported)),
-                usable && gapReported && (source.hasTarget() || relation == Relation.NEIGHBOR) && isLinkUnused(peer));
+                usable && gapReported && (source.hasTarget() || relation == Relation.NEIGHBOR) && mayLinksLimitGap(peer, now) && isLinkUnused(peer));
+    }
+
+    /**
+     * Ranges cost both ends more CPU time than stored packs, so they delay a gap that the CPU limits. A link with a long
+     * round trip is added before that is known, because its slow start takes seconds.
+     */
+    private boolean mayLinksLimitGap(Peer peer, long now) {
+        return peer.getMinRoundTripMillis() >= SHORT_ROUND_TRIP_MILLIS
+                || importIdleSinceMillis <= now - 2 * peer.getPeriodMillis();
     }
 
     /** Returns whether TCP's slow start keeps a fetch cheap until a silent source responds or times out. */

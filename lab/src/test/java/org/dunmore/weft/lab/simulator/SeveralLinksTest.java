@@ -3,6 +3,7 @@ package org.dunmore.weft.lab.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
@@ -17,6 +18,7 @@ class SeveralLinksTest {
     private static final int BATCH_COUNT = 200;
     private static final int BATCH_SIZE = 50;
     private static final int BODY_BYTES = 1000;
+    private static final int SHORT_ROUND_TRIP_MILLIS = 10;
 
     /** Random letters compress to 4.7 bits each. */
     private static final long COPY_BYTES = (long) (BATCH_COUNT * BATCH_SIZE * (BODY_BYTES * 4.7 / 8));
@@ -24,6 +26,7 @@ class SeveralLinksTest {
     private final TreeFixture fixture = new TreeFixture("abcd");
     private final Simulation simulation = fixture.simulation;
     private long receivedBytes;
+    private int rangeRequestCount;
 
     @Test
     void linksShareOneCopyOfTheGap() {
@@ -73,15 +76,35 @@ class SeveralLinksTest {
         assertThat(simulation.awaitConvergence(roomId, simulation.getServers())).isLessThan(30_000);
     }
 
+    @Test
+    void thinLinksWithAShortRoundTripShareTheGap() {
+        RoomId roomId = startHeal(_ -> 1_000_000, SHORT_ROUND_TRIP_MILLIS);
+
+        assertThat(simulation.awaitConvergence(roomId, simulation.getServers())).isLessThan(30_000);
+        assertThat(receivedBytes).isLessThan(COPY_BYTES * 13 / 10);
+    }
+
+    @Test
+    void wideLinksWithAShortRoundTripCarryNoRanges() {
+        RoomId roomId = startHeal(_ -> 100_000_000, SHORT_ROUND_TRIP_MILLIS);
+
+        simulation.awaitConvergence(roomId, simulation.getServers());
+
+        assertThat(rangeRequestCount).isZero();
+        assertThat(receivedBytes).isLessThan(COPY_BYTES * 115 / 100);
+    }
+
     private RoomId startHeal() {
         return startHeal("");
     }
 
     /** The link {@code widePair} has 12 Mbit/s. */
     private RoomId startHeal(String widePair) {
-        List.of("ad", "bd", "cd")
-                .forEach(
-                        sitePair -> fixture.addLink(sitePair, sitePair.equals(widePair) ? 12_000_000 : 1_000_000, 600));
+        return startHeal(sitePair -> sitePair.equals(widePair) ? 12_000_000 : 1_000_000, 600);
+    }
+
+    private RoomId startHeal(ToIntFunction<String> getBitsPerSecond, int roundTripMillis) {
+        List.of("ad", "bd", "cd").forEach(sitePair -> fixture.addLink(sitePair, getBitsPerSecond.applyAsInt(sitePair), roundTripMillis));
         RoomId roomId = fixture.startServers().createRankedRoom(0, 1, 2, 3);
         fixture.cutSites("abc", "d");
         for (int batch = 0; batch < BATCH_COUNT; batch++) {
@@ -89,8 +112,11 @@ class SeveralLinksTest {
         }
         simulation.runFor(30_000);
         simulation.addFrameListener((_, target, frame) -> {
-            if (target.getIndex() == 3 && MessageCodec.decode(frame) instanceof Message.PackChunk chunk) {
+            Message message = MessageCodec.decode(frame);
+            if (target.getIndex() == 3 && message instanceof Message.PackChunk chunk) {
                 receivedBytes += chunk.bytes().length;
+            } else if (message instanceof Message.RangeRequest) {
+                rangeRequestCount++;
             }
         });
         fixture.network.healNetwork();
