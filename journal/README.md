@@ -144,6 +144,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [real-clients](real-clients.md): What other people's clients found.
 - [many-machines](many-machines.md): Release 0.4.0 on many machines.
 - [scale](scale.md): What broke with more servers and slower links.
+- [many-machines](many-machines.md): What broke in release 0.4.0 with 50 to 1,000 real servers.
+- [measurements-0.2](measurements-0.2.md): The figures from 0.1.0 to the start of 0.4.0. **Superseded** by [performance](../docs/performance.md).
 - [measurements](measurements.md): The figures up to release 0.1.0. **Superseded** by [performance](../docs/performance.md).
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes of 0.3.0 cost together.
 - [reproduction-scripts](reproduction-scripts.md): The reported bugs' scripts, and the tests that replace outdated ones.

@@ -143,7 +143,11 @@ final class RoomFetcher implements Subscription.Listener {
                 relation == Relation.BRIDGE && !gapReported ? Math.min(rank, MAX_BRIDGE_RANK) : rank,
                 getWaitStartMillis(peer, missingSinceMillis),
                 soleContact || (usable && source.hasTarget() && hasSlowStart(peer) && isGapSourceSilent(gapReported)),
-                usable && gapReported && (source.hasTarget() || relation == Relation.NEIGHBOR) && mayLinksLimitGap(peer, now) && isLinkUnused(peer));
+                usable
+                        && gapReported
+                        && (source.hasTarget() || relation == Relation.NEIGHBOR)
+                        && mayLinksLimitGap(peer, now)
+                        && isLinkUnused(peer));
     }
 
     /**

@@ -104,7 +104,8 @@ class SeveralLinksTest {
     }
 
     private RoomId startHeal(ToIntFunction<String> getBitsPerSecond, int roundTripMillis) {
-        List.of("ad", "bd", "cd").forEach(sitePair -> fixture.addLink(sitePair, getBitsPerSecond.applyAsInt(sitePair), roundTripMillis));
+        List.of("ad", "bd", "cd")
+                .forEach(sitePair -> fixture.addLink(sitePair, getBitsPerSecond.applyAsInt(sitePair), roundTripMillis));
         RoomId roomId = fixture.startServers().createRankedRoom(0, 1, 2, 3);
         fixture.cutSites("abc", "d");
         for (int batch = 0; batch < BATCH_COUNT; batch++) {
