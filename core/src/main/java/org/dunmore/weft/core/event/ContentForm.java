@@ -30,10 +30,10 @@ public enum ContentForm {
         return FORMS[number];
     }
 
-    /** Returns false only if {@code content} has no nested object. */
-    public static boolean hasNestedObject(byte[] content) {
-        for (int index = 1; index < content.length; index++) {
-            if (content[index] == '{') {
+    /** Returns false only if {@code content} has no nested object with a property. Many clients add an empty one to each message. */
+    public static boolean hasNestedProperty(byte[] content) {
+        for (int index = 1; index < content.length - 1; index++) {
+            if (content[index] == '{' && content[index + 1] != '}') {
                 return true;
             }
         }

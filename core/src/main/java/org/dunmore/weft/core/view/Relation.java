@@ -16,7 +16,7 @@ public record Relation(String type, EventId parentId) {
 
     /** Returns null unless the content of {@code body} has a {@code rel_type} and a valid {@code event_id}. */
     public static @Nullable Relation fromBody(EventBody body) {
-        return ContentForm.hasNestedObject(body.content()) ? fromContent(Contents.parseContent(body)) : null;
+        return ContentForm.hasNestedProperty(body.content()) ? fromContent(Contents.parseContent(body)) : null;
     }
 
     public static @Nullable Relation fromContent(JsonNode content) {
