@@ -15,6 +15,7 @@ All runs shared a 32-core virtual machine with a load average of 30–70.
 | Remember each block's least redaction target; build the order, the relations and the blocks in one pass; index a server's own side as it arrives | From over 120 s to 2.95 and 3.20 s on the two servers. Measured only together |
 | Search an order block from its recent entries, and remember the last dirty page | `OrderBenchmark 10000`, interleaved side, µs an event: 1.77, 1.81, 1.88 before; 1.37, 1.55, 1.60 after. **No visible gain in the request:** 2.89, 2.92, 2.99 and 3.27 s, under a higher load |
 | Count ordinary messages by a scan of their bytes | For live traffic, see [change-feed.md](change-feed.md). It replaced a narrower path for local plain text; the runs above precede it |
+| Parse no content whose nested objects are all empty | With an empty `m.mentions` in 500,000 messages a side: 2.9–3.3 s before, 1.7–2.2 s after, in two alternating runs on two servers. The later build also had unrelated changes |
 
 The response has 1.4–3.1 kB with gzip, which is 0.03 s at 1 Mbit/s by calculation. No link was emulated.
 
@@ -22,4 +23,4 @@ The response has 1.4–3.1 kB with gzip, which is 0.03 s at 1 Mbit/s by calculat
 
 The target is missed. Before the second change, the history order took 75% of the request, and reads of the store, mostly for that order, 23%.
 
-Messages with an empty `m.mentions`, as Element sends them, are not flat. With 1,000,000 of them a side the request takes 4.9 s, against 1.5–1.8 s for plain text (that with a profiler, before the second change). Both indexes then read each text, and `RelationIndex` probably parses it. A flag for such rows, set at import, was not tried.
+Messages with an empty `m.mentions`, as Element sends them, are not flat. Before the last change, with 1,000,000 of them a side the request took 4.9 s, against 1.5–1.8 s for plain text (that with a profiler, before the second change). Both indexes then read each text. A flag for such rows, set at import, was not tried.

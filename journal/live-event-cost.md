@@ -35,7 +35,7 @@ A trace of system calls showed what the profile did not: **the loop woke up twic
 |---|---|---|
 | Transparent huge pages | 736; 700 | **Kept**, for 1 MiB |
 | C2 for the allocation of lambdas | Not measured apart. Its share of the profile did not visibly fall; an earlier experiment found 3% | **Kept** |
-| One probe for each connection, a shared tick, no update for stored tips, and one update a second after appends | 592; 536. `updateLinks` fell to 1.5%, and wake-ups from 1.97 to 1.6 although half of the peers were old | Not merged: see below |
+| One probe for each connection, a shared tick, no update for stored tips, and one update a second after appends | 592; 536. `updateLinks` fell to 1.5%, and wake-ups from 1.97 to 1.6 although half of the peers were old | **Kept**: see [the shared tick](#the-shared-tick) |
 | `-Xms40m -Xmn8m` | Private memory fell from 118 to 106 MiB, and collections rose from 13 to 25 µs | No: a heal needs the survivor spaces |
 | No C2 at all | 111 MiB | No: a heal needs its SHA-256 |
 
@@ -68,9 +68,9 @@ Late events made rooms poll for announced tips and recompute their trees: `updat
 | With the changes above | Over 60 | 37 | 17%; 17% |
 | and a send interval of up to 500 ms, with repair timeouts and a pause between updates that grow with it | 44 | 18 | 5%; 30% |
 
-A gap also had only one peer's share of the import. The branch `cost-ticks` gives it a queue and budget of its own, which was not measured apart.
+A gap also had only one peer's share of the import. The shared tick's commit gives it a queue and budget of its own, which was not measured apart.
 
-## The branch `cost-ticks`
+## The shared tick
 
 Commit `4bd1a86d` has all these changes. It alternated with its base, `71bd35db`, on an otherwise idle machine with 32 AMD EPYC cores.
 The three workloads ran at the same time, so the absolute cost is not comparable with the figures above.
@@ -84,5 +84,57 @@ The three workloads ran at the same time, so the absolute cost is not comparable
 
 On the shared machine at a load average of 94, nearly the same code needed over 60 s.
 
-**Only the JVM options and the longer send interval are merged**, and that combination was not measured by itself. With the shared tick and the gap's queue, one case each of
-`ConnectionPlannerTest`, `BlockedPairTest` and `FailoverTest` fails. I did not run them on the base, and do not know the causes.
+It stayed unmerged at first, because three tests failed. On a later base, these did:
+
+| Test | Cause | Change |
+|---|---|---|
+| `BlockedPairTest`: no dial, for a minimum of 8 | A relayed pair is not dialed. The minimum held only while one pair happened to have no relay; `d202f780` also makes no dial if the cut comes 0.7 s later | The minimum applies to a new case without relays |
+| `UncomparedServerTest`: an expected failure passed | It failed only if the gap was imported just before the proof that had waited behind it. `d202f780` passes with 12 of 18 delays | The test limits the time of the proof, and fails again |
+| `FilledLinkTest`: 30.7 s, for a limit of 30 | An unverified pack of the largest size counted as a slow link, so fetches waited up to 160 s. `d202f780` took 22 to 53 s with seeds 1 to 8 | An incomplete pack of over 512 KiB reports no slow link: 10 to 12 s |
+
+`FailoverTest`'s pause passes on this base. With seeds 1 to 8 and both sides, it exceeds its limit in 2 of 16 cases, before and after the change. I did not find the cause.
+
+## Shares of time
+
+A budget of its own in each iteration of the loop left the gap 7% of the CPU: every server stored one pack in 2 to 4 s, and the heal took 55 and 59 s.
+A saturated loop makes only 5 to 8 iterations a second, and the work for clients, timers and sockets fills each.
+
+| Version, cumulative; one run each, at a load average of 70 to 160 | All servers hold the gap, s | Heal, s |
+|---|---|---|
+| The shared tick | 50 | 59 |
+| The gap's turn lasts three times as long as the other work, two runs | Over 53; 39 | 61; 48 |
+| Instead twice as long, other input of peers as long, and response timeouts grow with the overload | 17 | 36 |
+| A starved server keeps its slack for 20 s after its own gap | 19 | 25 |
+
+**Wrong guess:** I expected the second row to suffice. The first servers finished in 10 s, but their children waited: credits stood behind live input for up to 5 s.
+One of those runs also had 302 late responses and 614 changes of a parent, although no server had failed. The third row's two changes were not measured apart.
+The last row rests on one pair of runs.
+
+Not built: credits that overtake other messages, which must still follow their `Subscribe`; and a limit on the automatic seal, which took 7% of four profiled servers in this heal but counts its evidence in polls.
+
+## Result
+
+`d202f780` alternated with `9abbe506` on an idle machine with 32 AMD EPYC cores. The saturated heal ran on two of them, beside `live.json` and then `heal-pair` on twenty others.
+
+| Figure | `d202f780` | `9abbe506` | Target |
+|---|---|---|---|
+| A live event, µs | 849, 818, 837 | 748, 736, 744 | 300 |
+| Wake-ups of the loop for each event | 1.9–2.0 | 1.5 | |
+| Private memory, MiB | 119–127 | 119–128 | 90 |
+| The saturated heal, s | No result within the run's 130 s; 44.5, 40.6 | 28.3, 18.8, 19.4 | 60 |
+| Its clients, s | 51.9, 52.0 | 35.9, 31.0, 29.6 | |
+| Its small rooms, s | 19.9, 12.6 | 27.0, 15.4, 16.8 | |
+| Its bytes across the cut, MB | 20.6, 15.5 | 11.3, 9.1, 9.9 | |
+| Its confirm p99, s | 1.0, 1.2 | **7.7, 2.4, 3.2** | 0.05 |
+| Its delivery p99, s | 10.0, 9.5 | **22.7, 14.1, 15.6** | |
+| `heal-pair`, s | 0.84, 0.78, 0.65 | 0.88, 0.77, 0.70 | 0.8 |
+
+**The heal takes half the time, and clients wait longer during it**, because they have a quarter of a saturated loop.
+
+The remaining targets, at `9abbe506` or shortly after:
+
+| Figure | Result | Target |
+|---|---|---|
+| Confirm p99 in `floods-and-restarts`, one run on the idle machine | 17 ms; 43 ms in its worst step; 848 ms in the report's class `heal_across_cut` | 50 |
+| Confirm p99 in the heal of `capacity/live-heal.json`, on the idle machine | **104, 78 ms** | 50 |
+| An idle server with 120 rooms, two to three minutes after its load, at a load average of 55 | **0.40% of a core**, and 0.39 at `d202f780`. No cause exceeds a fifth | 0.3 |
