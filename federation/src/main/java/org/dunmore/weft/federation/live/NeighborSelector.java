@@ -110,8 +110,6 @@ final class NeighborSelector {
         boolean healing = peers.isHealing();
         usable.sort(Comparator.comparing((Peer peer) -> penalties.isDemoted(peer, now))
                 .thenComparing(Peer::isShared)
-                // Otherwise the neighbors are at different sites, one of which may survive a cut.
-                .thenComparing(peer -> healing && topology.isAtRemoteCamp(peer))
                 .thenComparingInt(topology::getRankInSite)
                 .thenComparing(penalties::wasDemoted)
                 .thenComparing(topology::isAtRemoteCamp)
@@ -128,7 +126,7 @@ final class NeighborSelector {
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
             if (topology.isAtRemoteCamp(neighbor) && peers.isHealing()) {
-                // Camps rank last, and their uplinks have no room for handshakes now.
+                // Its uplink has no room for a handshake now.
                 break;
             }
             dials.requestConnection(neighbor, lazyPriority);

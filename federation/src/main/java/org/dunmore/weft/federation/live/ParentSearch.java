@@ -24,6 +24,7 @@ final class ParentSearch {
     private static final long NEW_CONNECTION_MILLIS = 15_000;
     private static final int QUEUED_TIMEOUT_FACTOR = 3;
     private static final int MAX_FAILOVER_DIALS = 6;
+    private static final int LARGER_SITE_PERIODS = 2;
 
     private final RoomReplica replica;
     private final PeerManager peers;
@@ -179,10 +180,12 @@ final class ParentSearch {
         return (yields ? QUEUED_TIMEOUT_FACTOR : 1) * candidate.getHandshakePeriodMillis();
     }
 
-    /** A parent at a camp would pass the room's gap through its uplink, so in a heal every other candidate must fail first. */
+    /** A parent at a camp would pass the room's gap through its uplink, so in a heal the other candidates get time to connect. */
     private boolean awaitsLargerSite(Peer peer, long now) {
         return topology.isAtRemoteCamp(peer)
                 && peers.isHealing()
+                && now - Math.max(startMillis, peer.getReachableSinceMillis())
+                        < LARGER_SITE_PERIODS * peer.getHandshakePeriodMillis()
                 && topology.getCandidates().stream()
                         .anyMatch(candidate -> !topology.isAtRemoteCamp(candidate) && mayRespond(candidate, now));
     }
