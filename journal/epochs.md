@@ -129,7 +129,7 @@ Each step ends with the checker in the simulator's random runs. Older versions u
 | 1 | `Chains`, `EventSet` and `ChainVector` by lane | The rules in docs/spec/protocol.md and docs/spec/history.md. `checker/` from that text, with a generator of invented links, old frontiers and withheld epochs |
 | 2 | Format 3 in the codecs, rows and `PackImport`; openers and links. Give the simulator epochs of 8 events | Order, held messages and the past through links, in `core/view` |
 | 3 | Digests and ranges by lane, state first. Time `heal-pair`, and a ban in `heal-radio` | Recovery, read rights, bundles and salvage by lane; a hostile server that floods openers |
-| | **Decide here.** The checker is clean, `heal-pair` is no slower, and testers have had their turn. Otherwise the version is released without lanes | |
+| | **Decide here.** The checker is clean, `heal-pair` is no slower, and independent testing is finished. Otherwise the version is released without lanes | |
 | 4 | Floors: the join, paging and search | Eviction, the budget and the archive |
 | 5 | Retention that deletes | Retention that hides |
 

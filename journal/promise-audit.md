@@ -403,6 +403,9 @@ Three expectations of the model were corrected after they had fired:
 | 9304 | Stored power levels of a frozen room version equal the request without the creator | An error in the new rule: clients see the creator at 100 |
 | 9308 | A hostile user's redaction of a merge event has no effect | The model crashed on it |
 
+An independent review confirmed all three, and narrowed two exemptions. The first had used the erasure rule's *contested*, which also covers the sender's own leave, inviter and promoters; it now needs a concurrent kick, ban, demotion or seal of the sender.
+`M_UNKNOWN_POS` was permitted for `/sync` too, and now only for sliding sync. Eight records were judged again, 9304, 9306 and 9308 among them, without a violation or a missed planted fault.
+
 ## Findings
 
 | Seed | Fault | Result |

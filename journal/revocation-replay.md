@@ -65,7 +65,7 @@ A dependent change of a user above the revocation's rank may stay. Three were ad
 - The target acts at the level that they had before lowering it themselves, which the guarantee has always excluded. The revocation must still hold.
 - A ban does not count as lost if a live unban follows it and a concurrent kick then wins the key.
 
-The tester of the replay found all three wider than their reasons. They were narrowed as above after the counts of this file were taken.
+Independent testing of the replay found all three wider than their reasons. They were narrowed as above after the counts of this file were taken.
 A fourth came with the fix of [lost promotions](bugs/lost-promotion-keeps-power-on-forks.md): the revocation needs power levels that lost their key, and the winning ones forbid it. Version 12 has none of the four.
 
 | Exemption | Why it stays |
@@ -77,7 +77,7 @@ A fourth came with the fix of [lost promotions](bugs/lost-promotion-keeps-power-
 
 ## Rare failures
 
-The tester found 22 failing seeds among the first 60,000.
+Independent testing found 22 failing seeds among the first 60,000.
 
 | Seeds | Cause | Now |
 |---|---|---|

@@ -111,7 +111,7 @@ can end a join, which is any of them (see below), in the main job's hottest loop
 
 ## Review of the exemptions
 
-The reviewer had not written the simulator. Each check was tightened as far as the promises go, and run on 4,000 to 20,000 seeds.
+The review was independent of the simulator's author. Each check was tightened as far as the promises go, and run on 4,000 to 20,000 seeds.
 
 | Check as it was | Verdict | What the stricter check found |
 |---|---|---|
@@ -173,7 +173,7 @@ and 132245. `satellite-40` stayed at 13.71 s, `radio-40` went from 48.2 to 47.3 
 
 ## Second review
 
-The reviewer had written neither the exemption nor the scripts.
+The review was independent of the authors of the exemption and the scripts.
 
 **`canConnect`** excuses a server that knows no address that it can reach. That follows from the design, which gives a server only seed addresses and gossip. It was too wide in
 two ways. It ignored connections that others opened, which carry the directory too; they now count. And it trusts the server's own directory, so it would excuse a

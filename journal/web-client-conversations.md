@@ -19,7 +19,7 @@ Sending marked everything as read, including a healed message above the screen. 
 
 A room ID that both servers derive from the two user IDs is impossible, because the ID is the hash of a signed root. Leaving one room would lose its messages. Each page instead joins the other's room, and both continue in the room with the lower ID. Other clients still list two rooms.
 
-The first version merged any two unnamed rooms of the same two users. A tester showed that this hid a room that the partner had not joined, swallowed a group that had shrunk, and accepted a group's invite. Now each user must have created one room, for exactly these two, and both must have joined both.
+The first version merged any two unnamed rooms of the same two users. Independent testing showed that this hid a room that the partner had not joined, swallowed a group that had shrunk, and accepted a group's invite. Now each user must have created one room, for exactly these two, and both must have joined both.
 
 ## A kicked user's own message
 

@@ -1,6 +1,6 @@
 # Abandoned joins block long messages
 
-Found by a tester who reviewed the fix for [the exhausted heap](abandoned-joins-exhaust-heap.md). Two accounts abandoned 32 MiB of joins, and every other user got 429 for a message of 3 kB.
+Found by an independent review of the fix for [the exhausted heap](abandoned-joins-exhaust-heap.md). Two accounts abandoned 32 MiB of joins, and every other user got 429 for a message of 3 kB.
 
 **Cause.** The total was twice one client's limit, and a full pool refused whoever came next.
 

@@ -1,6 +1,6 @@
 # Bundled edits blocked the event loop
 
-Found by the tester of the overload fixes. A window of 200 thread roots parsed 32 large edits for each, for 13 s.
+Found by independent testing of the overload fixes. A window of 200 thread roots parsed 32 large edits for each, for 13 s.
 
 **Cause.** The first fix limited the bytes of the scanned events, and so only one source of work.
 

@@ -1,6 +1,6 @@
 # Many concurrent join rules let a moderator remove administrators
 
-Found by the tester of the ranked replay. A moderator wrote 17 concurrent join rules and a later `public` one, which a ban on an old fork then canceled. Every later join was canceled, whatever its user's level.
+Found by independent testing of the ranked replay. A moderator wrote 17 concurrent join rules and a later `public` one, which a ban on an old fork then canceled. Every later join was canceled, whatever its user's level.
 
 **Cause.** With over 16 heads the replacement of an auth event is ambiguous, and that canceled the event before its standing counted. The attacker chooses the number of heads, for the power levels too.
 

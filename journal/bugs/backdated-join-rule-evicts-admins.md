@@ -1,6 +1,6 @@
 # A backdated join rule removed all later members (partly open)
 
-Found by the core tester. A moderator's hostile server signed `join_rule: invite` on top of the moderator's join. Everyone who had joined since lost the membership, also a user at level 100.
+Found by independent testing of the core. A moderator's hostile server signed `join_rule: invite` on top of the moderator's join. Everyone who had joined since lost the membership, also a user at level 100.
 
 **Cause.** The join rule is decided in phase 1, and every concurrent join is checked against it, whatever the level of its user.
 

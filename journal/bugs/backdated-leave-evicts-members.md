@@ -1,6 +1,6 @@
 # A backdated leave removed the members whom that user had invited (open in room version 12)
 
-Found by the core tester. A hostile server signed its user's leave on top of that user's join. An administrator who had joined on that user's invite lost the membership.
+Found by independent testing of the core. A hostile server signed its user's leave on top of that user's join. An administrator who had joined on that user's invite lost the membership.
 
 **Cause.** As in [leave-after-restore-evicts-members.md](leave-after-restore-evicts-members.md), with a timestamp that the attacker chose.
 

@@ -1,6 +1,6 @@
 # A backdated leave reads an empty room
 
-Found by a tester who reviewed the fix for [departed servers](invitees-of-departed-creator-never-meet.md). A restored server with a slow clock wrote a second leave for a user who had left long before the room emptied. It then received everything.
+Found by an independent review of the fix for [departed servers](invitees-of-departed-creator-never-meet.md). A restored server with a slow clock wrote a second leave for a user who had left long before the room emptied. It then received everything.
 
 **Cause.** The second leave won in resolution by its timestamp. The real last leave followed only the first one, so both looked concurrent, and the server became a last server.
 

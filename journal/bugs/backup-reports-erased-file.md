@@ -1,6 +1,6 @@
 # A backup called a file missing that was erased meanwhile
 
-Found by the operator tester. The warning of the backup, and of its restore, advised copying the file from another backup.
+Found by independent testing of the operator's tools. The warning of the backup, and of its restore, advised copying the file from another backup.
 
 - **Cause.** The checkpoint listed the upload, and the erasure deleted the file before the copy.
 - **Fix.** The backup copies the uploads before the checkpoint, and the new ones after it. It then deletes the copies of files that were erased before the checkpoint.

@@ -1,6 +1,6 @@
 # A join rule survived the ban that canceled its sender's invite (open in room version 12)
 
-Found by the merge tester. A member was banned in a split, and concurrently invited a former moderator, who made the private room public. The invite and the join were canceled, but the join rule stayed, and an outsider read the history.
+Found by independent testing of merges. A member was banned in a split, and concurrently invited a former moderator, who made the private room public. The invite and the join were canceled, but the join rule stayed, and an outsider read the history.
 
 **Cause.** The ban's target sent no power event, so the ban is queued behind the join rule. That is decided for good while the invite and the join are still provisional.
 

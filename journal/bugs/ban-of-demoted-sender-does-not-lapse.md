@@ -1,6 +1,6 @@
 # A lost ban does not lapse if its sender lost the level on its own side of the split
 
-Open. The core tester's fuzzer gave the lead; it was shown only in a unit test. A moderator bans a user and is then demoted, while a promotion of the target on the other side cancels the ban. If the moderator is promoted at any later time, the ban is written again.
+Open. A fuzzer suggested it; it was shown only in a unit test. A moderator bans a user and is then demoted, while a promotion of the target on the other side cancels the ban. If the moderator is promoted at any later time, the ban is written again.
 
 **Cause.** The lapse rule reads the state before the ban's oldest descendant in the lineage of the power levels. Here that is the demotion, before which the moderator has the right.
 

@@ -1,6 +1,6 @@
 # A banned administrator's canceled promotion lifted a lost demotion
 
-**Found by** the reviewer of the fixes for repairs, with four sides. It was a regression of the fix for [a repeated old kick](canceled-lift-repeats-old-kick.md).
+**Found by** an independent review of the fixes for repairs, with four sides. It was a regression of the fix for [a repeated old kick](canceled-lift-repeats-old-kick.md).
 
 **Cause.** Every lift in the current lineage counted. A canceled promotion stays there if another server's repair has replaced it, also after its withdrawal.
 A lift by a user whom the banned administrator had promoted counted too, in or outside the lineage.

@@ -1,6 +1,6 @@
 # A banned moderator erases after a stale join
 
-Found by the merge tester. A demoted and banned moderator joined by room ID, had the old level again, and erased five messages.
+Found by independent testing of merges. A demoted and banned moderator joined by room ID, had the old level again, and erased five messages.
 
 A member refused the join, but the search went on to a departed server, whose "caught up" ended it. Such a server now serves no join, and its answer no longer counts.
 

@@ -1,6 +1,6 @@
 # A banned moderator's concurrent promotion of another user stayed (open in room version 12)
 
-Found by the merge tester. It needed a higher user's join rule after the promotion, on the same side.
+Found by independent testing of merges. It needed a higher user's join rule after the promotion, on the same side.
 
 **Cause.** The join rule has the highest rank, and its visit decides the power levels that it cites before the ban is replayed.
 

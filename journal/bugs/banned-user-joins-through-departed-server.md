@@ -1,6 +1,6 @@
 # A banned user joins through a departed server
 
-Found by the merge tester. A user whose inviter had left was banned, named the inviter's server in a join, read the private history and posted.
+Found by independent testing of merges. A user whose inviter had left was banned, named the inviter's server in a join, read the private history and posted.
 
 That server judged by its state before the ban. It now sends no event, and refers to the members.
 

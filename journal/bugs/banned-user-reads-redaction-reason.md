@@ -1,6 +1,6 @@
 # A banned user read the redactions that followed the ban
 
-Found by the clients tester. `unsigned.redacted_because` had the sender, time and reason of a redaction for which `/event` answered 404.
+Found by independent testing of the clients. `unsigned.redacted_because` had the sender, time and reason of a redaction for which `/event` answered 404.
 
 **Cause.** Renderings are shared by all readers, and only the target was checked. The visibility tests looked at event IDs at the top level only.
 

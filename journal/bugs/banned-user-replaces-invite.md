@@ -1,6 +1,6 @@
 # A banned user's invite replaces a valid one
 
-Found by the tester of leads. An invite from across a cut replaced a valid one in the inbox and was then withdrawn, which left the user with none.
+Found by independent testing of earlier suspicions. An invite from across a cut replaced a valid one in the inbox and was then withdrawn, which left the user with none.
 
 **Cause.** The inbox kept one invite for a user and room. **Fix.** It keeps the latest of each inviting server, and lists the latest of those.
 A decline now also ends a concurrent invite that won in resolution; it used to write no leave then.

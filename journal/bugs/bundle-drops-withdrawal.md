@@ -1,6 +1,6 @@
 # A restart drops the withdrawal of an invite
 
-Found by the operator tester. An invite went by bundle to a server that was known only by its certificate. After a kick and a restart no bundle withdrew it, and the user joined.
+Found by independent testing of the operator's tools. An invite went by bundle to a server that was known only by its certificate. After a kick and a restart no bundle withdrew it, and the user joined.
 
 **Cause.** The withdrawal was deleted if the directory lacked the server, on the assumption that such a server cannot have the invite. That is also false after a restore.
 

@@ -1,6 +1,6 @@
 # Bundles never ended the recovery of a restored server
 
-- **Found by** the tester of the operator's tools.
+- **Found by** independent testing of the operator's tools.
 - **How it showed.** A restored server without a link stayed in recovery after any number of round trips, and gave 503 in place of 403.
 - **Cause.** Only a list from a connection counted as a comparison.
 - **Fix.** A bundle may predate the loss, so the recovering server's bundles carry a random ID of the loss, and the return bundle repeats it. A new ID also makes the

@@ -1,6 +1,6 @@
 # A bundle omits a ban that is concurrent with the join
 
-Found by the operator tester. A moderator banned an invitee while the bundle with the invitee's join was under way. No later bundle carried the ban, so the user kept posting.
+Found by independent testing of the operator's tools. A moderator banned an invitee while the bundle with the invitee's join was under way. No later bundle carried the ban, so the user kept posting.
 
 **Cause.** An export looked only for an event that ends a join in its own past. Links also search from the peer's tips, which finds any join that resolution drops. No random run uses bundles.
 

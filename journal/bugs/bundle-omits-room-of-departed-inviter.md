@@ -1,6 +1,6 @@
 # Bundles omit the room of a departed inviter
 
-Found by a tester who reviewed the fix for [departed servers](invitees-of-departed-creator-never-meet.md). A user invited somebody without a link and left. The invitee saw the invite, but no bundle held the room.
+Found by an independent review of the fix for [departed servers](invitees-of-departed-creator-never-meet.md). A user invited somebody without a link and left. The invitee saw the invite, but no bundle held the room.
 
 **Cause.** The writer had to be an admitting server and also the inviter's server, which no server was.
 

@@ -1,6 +1,6 @@
 # A departed origin that recovered by bundles served erased text again
 
-Found by the tester who reviewed the erasure fixes. A server was restored from a backup that preceded its user's leave and an erasure. After a recovery by bundles it served the text.
+Found by an independent review of the erasure fixes. A server was restored from a backup that preceded its user's leave and an erasure. After a recovery by bundles it served the text.
 It may not read the erasure event, and only a request on a link returned its proofs.
 
 A bundle for a server that has reported a loss now has the proofs of that server's events in the rooms that it has left, as `ProofList` messages, which earlier releases skip.

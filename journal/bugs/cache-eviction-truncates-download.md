@@ -1,6 +1,6 @@
 # An eviction ended a download
 
-- **Found by** the clients tester.
+- **Found by** independent testing of the clients.
 - **How it showed.** With a small cache, the connection closed after status 200.
 - **Cause.** Each chunk opened the file again.
 - **Fix.** A response keeps its file open. An erasure closes it.

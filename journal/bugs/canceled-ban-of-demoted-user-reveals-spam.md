@@ -1,6 +1,6 @@
 # A canceled ban still cancels its target's redactions if its sender's demotion loses its key
 
-Found by the core tester. A demotion canceled a ban and then lost its key to an unrelated edit. The ban's target stayed joined, but the spam that this user had redacted was shown again. In version 12 a kick that a profile change drops did the same.
+Found by independent testing of the core. A demotion canceled a ban and then lost its key to an unrelated edit. The ban's target stayed joined, but the spam that this user had redacted was shown again. In version 12 a kick that a profile change drops did the same.
 
 **Cause.** A lost ban was discounted only for a concurrent revocation of its sender that is in a lineage.
 

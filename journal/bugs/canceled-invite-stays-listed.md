@@ -1,6 +1,6 @@
 # A canceled invite stayed listed if its sender's server had left
 
-Found by the tester of the ranked replay; version 12 did not have it. One side invites a user and withdraws that. On the other a member invites the same user, and leaves. The invitee kept an invite whose join got 403.
+Found by independent testing of the ranked replay; version 12 did not have it. One side invites a user and withdraws that. On the other a member invites the same user, and leaves. The invitee kept an invite whose join got 403.
 
 **Cause.** The replay cancels an invite that is concurrent with a removal of its target. The departed inviter's server never sees that, and the removal's server withdrew only the invites that it replaced.
 

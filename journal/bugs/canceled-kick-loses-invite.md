@@ -1,6 +1,6 @@
 # An invite stays withdrawn after a merge cancels the kick
 
-Found by the merge tester. A moderator withdrew an invite during a split and was demoted on the other side. The room listed the user as invited, and the user had no invite.
+Found by independent testing of merges. A moderator withdrew an invite during a split and was demoted on the other side. The room listed the user as invited, and the user had no invite.
 
 **Cause.** Invites were copied when they were written or ended, and never compared with the resolved state. The invitee's server drops a withdrawn event ID for good.
 

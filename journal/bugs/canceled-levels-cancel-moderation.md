@@ -1,13 +1,13 @@
 # Canceled power levels canceled the other side's moderation
 
-Found by the tester of the [witness fix](banned-user-fork-cancels-witness.md), whose regression it was. In a split, a newly invited administrator demoted a moderator, and the other side kicked the inviter.
+Found by independent testing of the [witness fix](banned-user-fork-cancels-witness.md), whose regression it was. In a split, a newly invited administrator demoted a moderator, and the other side kicked the inviter.
 The heal canceled the demotion, and also the moderator's ban and topic. A ban whose sender's join was canceled likewise stayed a witness.
 
 **Cause.** A round's second sweep admitted the whole batch, and its verdicts were kept. Step 4 applied the demotion before step 5 canceled it.
 
 **Fix.** A sweep that admits undecided events is only a trial: it selects the events that become effective, and its verdicts are discarded. Every kept sweep applies only effective events, which nothing cancels.
 
-**Tried.** Admitting only the events that stand in a sweep with the first trial's survivors, and keeping the next sweep. That passed the tester's cases, but an admitted witness can cancel the invite of an admitted demotion's sender,
+**Tried.** Admitting only the events that stand in a sweep with the first trial's survivors, and keeping the next sweep. That passed the independent test's cases, but an admitted witness can cancel the invite of an admitted demotion's sender,
 and the demotion then still cancels a ban (`LostLevelsTest.levelsThatAWitnessCancelsThroughAnInviteCancelNoBan`).
 
 **Cost.** A round has at most five sweeps, not three. It still has one if its whole batch stands. Winning levels and a witness that cancel each other in the second trial both stay.

@@ -1,6 +1,6 @@
 # An old kick was repeated because an inviter lost an unrelated level
 
-**Found by** the core tester, with two splits.
+**Found by** independent testing of the core, with two splits.
 
 **Cause.** A lift did not count if its sender had any concurrent demotion, also one that permits the lift, so that the replay had accepted it.
 

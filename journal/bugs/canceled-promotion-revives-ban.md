@@ -1,6 +1,6 @@
 # A ban under a canceled promotion does not lapse unless the promoter was revoked
 
-Found by the core tester. A heal dropped the join of an administrator, and so their promotion of a user and that user's ban. When the owner later promoted the same user, the ban was written again.
+Found by independent testing of the core. A heal dropped the join of an administrator, and so their promotion of a user and that user's ban. When the owner later promoted the same user, the ban was written again.
 
 **Cause.** A ban whose sender's promotion merely lost its key does not lapse. The rule took every promotion without a concurrent revocation of its sender for such a one.
 

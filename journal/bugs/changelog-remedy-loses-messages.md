@@ -1,6 +1,6 @@
 # The changelog's remedy for missing rooms lost messages
 
-A lead of the operator tester, reproduced on a real server.
+Suspected in independent testing of the operator's tools, and reproduced on a real server.
 
 - **Cause.** The remedy was to restore a new backup. `weft backup` needs a running server, so a message between the backup and the stop was lost unless a peer had it.
 - **Fix.** The remedy restores a copy of the stopped server's data directory, which starts the same recovery.

@@ -1,6 +1,6 @@
 # After a restore or wipe, a client kept an invite that had ended
 
-Found by the record tester.
+Found by the record check.
 
 **Cause.** A token of an unknown boot lost its invites, although room IDs do not depend on the disk.
 
@@ -12,7 +12,7 @@ Found by the record tester.
 
 ## More than two invites
 
-Found by the tester of the sync fixes. A token holds two invites. A longer list is stored, and was lost with the disk. All 64 room IDs would make a token of 3 kB, against a documented 350 characters.
+Found by independent testing of the sync fixes. A token holds two invites. A longer list is stored, and was lost with the disk. All 64 room IDs would make a token of 3 kB, against a documented 350 characters.
 
 **Fix.** A token records that its list was lost. Its client then gets a `leave` for each invite that ends in a room on this disk, and for each entry of `EndedInvites`, which keeps a user's latest 64 withdrawn or answered invites from other servers.
 

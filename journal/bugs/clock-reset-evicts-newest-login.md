@@ -1,6 +1,6 @@
 # A backward clock step evicts the newest login
 
-Found by the tester of reports. With 100 devices and the clock at 1970, each login ended the previous one.
+Found by independent testing of earlier suspicions. With 100 devices and the clock at 1970, each login ended the previous one.
 
 **Cause.** Logins were ordered by the wall clock. **Fix.** They are ordered by a counter. Those stored without one come first, by their timestamps.
 

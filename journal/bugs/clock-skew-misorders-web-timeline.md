@@ -1,6 +1,6 @@
 # Clock skew could misorder the web timeline
 
-**Found by** the client tester, by reading. It was not reproduced on servers with skewed clocks.
+**Found by** independent testing of the clients, by reading. It was not reproduced on servers with skewed clocks.
 
 **Cause.** The page appended a message whose timestamp exceeded all in its window. An event with a future timestamp that has no row, or has left the window, still sorts its descendants after a concurrent message.
 

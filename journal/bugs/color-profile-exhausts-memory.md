@@ -1,6 +1,6 @@
 # A JPEG color profile took up to 470 MiB
 
-Found by the tester of the overload fixes, with a profile of 3.8 MB whose ten tags name one table. The tester of the next fix did the same with 1,282 bytes, which declare a table and omit it.
+Found by independent testing of the overload fixes, with a profile of 3.8 MB whose ten tags name one table. Independent testing of the next fix did the same with 1,282 bytes, which declare a table and omit it.
 
 **Cause.** The color engine allocates each declared table. Limits of 4 MiB and then of 4 KiB on the profile's size both failed.
 

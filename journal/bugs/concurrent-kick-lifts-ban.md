@@ -1,6 +1,6 @@
 # A moderator's concurrent kick lifted the creator's ban
 
-Found by the merge tester. One side of a split banned a user, and the other kicked that user, who joined again. After the heal the user was joined.
+Found by independent testing of merges. One side of a split banned a user, and the other kicked that user, who joined again. After the heal the user was joined.
 
 **Cause.** A kick and an unban are the same event. The replay puts the lower rank last, so the kick read the ban and was accepted as an unban.
 

@@ -1,6 +1,6 @@
 # Unrelated concurrent power levels undid a demotion
 
-Found by the tester of the leads. The creator demoted a moderator while an administrator gave another user level 10. The moderator kept level 50, and their concurrent redactions erased five messages.
+Found by independent testing of earlier suspicions. The creator demoted a moderator while an administrator gave another user level 10. The moderator kept level 50, and their concurrent redactions erased five messages.
 
 **The erasure** is prevented because a redaction is judged by every concurrent revocation, also one that lost (`CanceledRedactionTest.concurrentLevelsDoNotApproveRedaction`).
 

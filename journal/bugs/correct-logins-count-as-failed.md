@@ -1,6 +1,6 @@
 # Concurrent correct logins counted as failed
 
-Found by the clients tester. Of 20 correct logins of one user at once, 10 got 429 for "too many failed logins".
+Found by independent testing of the clients. Of 20 correct logins of one user at once, 10 got 429 for "too many failed logins".
 
 **Cause.** An attempt took its failure permits before it waited for the hash. It also lost them if the queue or the second limiter refused it.
 

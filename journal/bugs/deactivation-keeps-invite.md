@@ -1,6 +1,6 @@
 # Deactivation keeps an invite
 
-Found by the operator tester. A reactivated user entered a private room by an invite from before the deactivation.
+Found by independent testing of the operator's tools. A reactivated user entered a private room by an invite from before the deactivation.
 
 **Cause.** The sweep skipped stored rooms without a joined local user. **Fix.** It examines every stored room.
 

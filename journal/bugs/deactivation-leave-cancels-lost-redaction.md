@@ -1,6 +1,6 @@
 # A deactivated moderator's repeated leave canceled their redaction
 
-Found by the reviewer of the deactivation fixes, on real servers, after a restore in a split.
+Found by an independent review of the deactivation fixes, on real servers, after a restore in a split.
 
 - **Cause.** In a ranked room the leave waited only for one member. It was concurrent with the lost redaction, which another member held, and so canceled it.
 - **Fix.** The leave waits for every uncompared server, in all room versions.

@@ -1,6 +1,6 @@
 # The decline of a large room removed the user after a later join
 
-Found by the reviewer of the fix for [large declines](declined-invite-stays-in-large-room.md). A user declined, was invited again on the other side of a split, and joined. The heal removed the user.
+Found by an independent review of the fix for [large declines](declined-invite-stays-in-large-room.md). A user declined, was invited again on the other side of a split, and joined. The heal removed the user.
 
 **Cause.** The inviter's server writes the decline as a kick. The invitee's server did not hold it, so the join was concurrent with it and lost.
 

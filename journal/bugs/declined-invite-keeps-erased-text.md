@@ -1,6 +1,6 @@
 # A declined invite left a copy of the room that no erasure reached
 
-**Found by** the core tester. A server fetches a room to decline an invite, and kept each text that was erased later.
+**Found by** independent testing of the core. A server fetches a room to decline an invite, and kept each text that was erased later.
 
 **Cause.** Notices went only to a server with an ended or dropped join.
 

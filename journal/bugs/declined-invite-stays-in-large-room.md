@@ -1,6 +1,6 @@
 # A declined invite to a large room stayed `invite`
 
-Found by the tester of leads. After a decline of an invite to a room of 20,000 messages, the members still saw the user as invited.
+Found by independent testing of earlier suspicions. After a decline of an invite to a room of 20,000 messages, the members still saw the user as invited.
 
 **Cause.** The leave must cite the invite, and a server stores an event only with its whole past. It fetches at most 5,000 events for a decline.
 

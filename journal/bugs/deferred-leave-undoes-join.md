@@ -1,6 +1,6 @@
 # A stored leave evicted a user whose later join was confirmed
 
-Found by the reviewer of the deferred leaves. A kicked user called `/leave`, and later `/join`, which waited for a heal that canceled the kick. The join returned 200, and the server then wrote the leave.
+Found by an independent review of the deferred leaves. A kicked user called `/leave`, and later `/join`, which waited for a heal that canceled the kick. The join returned 200, and the server then wrote the leave.
 
 **Cause.** The join found the user joined and wrote nothing, and only a newer join event deleted the stored leave. No test had a join between the heal and the check.
 

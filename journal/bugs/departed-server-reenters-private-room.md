@@ -1,6 +1,6 @@
 # A departed server invited itself back into a private room (partly open)
 
-Found by the core tester. A hostile server whose only user had left signed an invite of a second user on the branch before the leave. It then read all later messages as a joining server, and never appeared as a member.
+Found by independent testing of the core. A hostile server whose only user had left signed an invite of a second user on the branch before the leave. It then read all later messages as a joining server, and never appeared as a member.
 
 **Cause.** A user's own leave is no power event, so the backdated invite is replayed before it and stays. `ReadRights.mayJoin` then granted everything.
 

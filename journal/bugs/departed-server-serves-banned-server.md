@@ -1,6 +1,6 @@
 # A departed server supplies files to a banned server
 
-A recorded limit, which the tester of leads reproduced. An uploader left a room, another server's user was banned, and that server still got the file.
+A recorded limit, which independent testing of earlier suspicions reproduced. An uploader left a room, another server's user was banned, and that server still got the file.
 
 The uploader's server judged by its copy of the room, which ends at its departure. It now asks up to three members that it knows whether the requester was kicked or banned
 (`RemovalChecks`). Those that have left too ask theirs. If none answers it supplies the file, as a member would that a split keeps from learning of the ban.

@@ -1,6 +1,6 @@
 # A departed server throttles a member that joined in a split
 
-Found by the tester of the clients. A server left in a split in which another joined. After the heal it throttled the new member again and again, and its user's rejoin got 502.
+Found by independent testing of the clients. A server left in a split in which another joined. After the heal it throttled the new member again and again, and its user's rejoin got 502.
 
 **Cause.** A member rightly withholds what it announced before it learned of the leave. `Subscription` excused that only for members in its own state, which never shows a later join.
 

@@ -1,6 +1,6 @@
 # A source that left and stopped blocked an erasure
 
-Found by a tester who reviewed the fixes. A moderator redacted and left, and their server stopped before it had stated its heads. The origin did not erase, not even after a ban.
+Found by an independent review of the fixes. A moderator redacted and left, and their server stopped before it had stated its heads. The origin did not erase, not even after a ban.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Path queries congested a departed uploader
 
-**Found by** the tester of the path search. A server that had left 12 rooms and reached one member supplied no file, even to that member.
+**Found by** independent testing of the path search. A server that had left 12 rooms and reached one member supplied no file, even to that member.
 
 **Cause.** A removal check, which takes 6 s if the members are unreachable, held the connection's whole queue. Repeated queries filled it faster than it drained.
 

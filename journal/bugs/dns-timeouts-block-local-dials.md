@@ -1,6 +1,6 @@
 # DNS timeouts block local dials
 
-Found by the heal tester. In a split that also cut the resolver from its upstream, two servers of one camp could not reconnect.
+Found by independent testing of heals. In a split that also cut the resolver from its upstream, two servers of one camp could not reconnect.
 
 **Cause.** Every retry queued another blocking look-up in one small pool, which the remote names kept full.
 

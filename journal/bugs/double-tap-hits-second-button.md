@@ -1,6 +1,6 @@
 # A double tap hits a second button
 
-Found by the web tester. A double tap on Decline declined two invites, and one on "Change password" after an error logged the user out.
+Found by independent testing of the web client. A double tap on Decline declined two invites, and one on "Change password" after an error logged the user out.
 
 The first tap changed the layout, and the second hit the button that had moved there. Buttons now ignore the second click of a double click, and a tap within 500 ms and 24 pixels of the last.
 

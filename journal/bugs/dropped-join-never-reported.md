@@ -1,6 +1,6 @@
 # A connected server is never told that resolution dropped its join
 
-Found by the core tester. After a partial heal, a concurrent join rule dropped a silent user's join. The user's server stayed connected, regarded itself as joined, and received nothing.
+Found by independent testing of the core. After a partial heal, a concurrent join rule dropped a silent user's join. The user's server stayed connected, regarded itself as joined, and received nothing.
 
 **Cause.** Such a removal is found from the removed server's announced tips. That server had omitted its announcement, because the peer had announced the same tips.
 

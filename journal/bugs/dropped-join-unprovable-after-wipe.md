@@ -1,6 +1,6 @@
 # After a wipe, nobody can prove that a merge dropped a join
 
-Found by the tester of the clients. A join rule dropped a server's only join, and the rule's origin was wiped before that server was told. The server stayed joined in its own view and received nothing.
+Found by independent testing of the clients. A join rule dropped a server's only join, and the rule's origin was wiped before that server was told. The server stayed joined in its own view and received nothing.
 
 **Cause.** Only the origin was sure to hold the signatures in the rule's past, and it got its events back in packs that had omitted them.
 

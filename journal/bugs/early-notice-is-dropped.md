@@ -1,6 +1,6 @@
 # A notice that preceded its target was forgotten
 
-Found by a tester who reviewed the fixes. A banned server got a notice during its catch-up, and the text later from a lagging member. It kept the text.
+Found by an independent review of the fixes. A banned server got a notice during its catch-up, and the text later from a lagging member. It kept the text.
 
 ## Cause
 

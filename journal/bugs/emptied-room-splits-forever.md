@@ -1,6 +1,6 @@
 # An emptied room splits forever
 
-Found by the record tester. Two users rejoined an emptied room, one of them during a cut, and the histories never merged.
+Found by the record check. Two users rejoined an emptied room, one of them during a cut, and the histories never merged.
 
 Any former member joined from its own copy if that was empty, and told nobody. Now only a last server does, and every other joiner offers its join to it until it arrives.
 

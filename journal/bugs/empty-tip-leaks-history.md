@@ -1,6 +1,6 @@
 # A tip on an empty state leaks later history
 
-Found by a tester who reviewed the fix for [departed servers](invitees-of-departed-creator-never-meet.md). An invitee's late decline, written on the copy of a room that had been empty, became a second tip.
+Found by an independent review of the fix for [departed servers](invitees-of-departed-creator-never-meet.md). An invitee's late decline, written on the copy of a room that had been empty, became a second tip.
 The next server's join cited both tips, and the banned former last server received all history since its departure.
 
 **Cause.** A join counted as reopening if the state after any one parent was empty, but the grant covered the past of all parents. `RemovalRule` had the same rule.

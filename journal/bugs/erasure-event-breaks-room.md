@@ -1,6 +1,6 @@
 # One erasure event made a room's history unreadable
 
-Found by the core tester. A member's server, even a banned one, sent an erasure event with `m.relates_to`. `/messages` and every initial `/sync` then got 500 on all members, also after a restart.
+Found by independent testing of the core. A member's server, even a banned one, sent an erasure event with `m.relates_to`. `/messages` and every initial `/sync` then got 500 on all members, also after a restart.
 
 **Cause.** `RelationIndex` indexed the event and needed its sender, which an erasure event lacks. The index never passed that position. No test gave one kind of event the properties of another.
 

@@ -1,6 +1,6 @@
 # An expired registration token works after a clock reset
 
-Found by the operator tester. After a boot at 1970, an expired token created an account.
+Found by independent testing of the operator's tools. After a boot at 1970, an expired token created an account.
 
 **Cause.** A negative age counted as young, and expired tokens were kept.
 

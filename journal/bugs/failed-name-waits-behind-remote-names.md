@@ -1,6 +1,6 @@
 # A host name that has failed once waits behind all unreachable names
 
-The tester of the link and seal fixes found it.
+Found by independent testing of the link and seal fixes.
 
 1. A camp with two servers is split from 12 others, and its resolver drops queries for their names. Each of those has 8 names, which stand in for a larger federation. `resolv.conf` has three name servers.
 2. The camp's servers restart, as after a power cut. The resolver at first fails the camp's own names too.

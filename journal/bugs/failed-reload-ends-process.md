@@ -1,6 +1,6 @@
 # A reload that failed outside the store ended the process
 
-Found by the operator tester. After a failed write the server reloads. If its port was taken at that moment, or it lacked file descriptors, it exited.
+Found by independent testing of the operator's tools. After a failed write the server reloads. If its port was taken at that moment, or it lacked file descriptors, it exited.
 
 **Cause.** Only a `StorageException` was retried. The database was also opened before the event loop, so a failure of that would have kept its lock.
 

@@ -1,6 +1,6 @@
 # Failed reloads could exhaust the history of runs
 
-A tester of the fixes suspected it from the code. Each reload opens the store, which starts a run, and is repeated every 2 s, for instance while a port is taken. After about six hours, a restore would take the store for unrelated to each backup.
+Independent testing of the fixes suspected it from the code. Each reload opens the store, which starts a run, and is repeated every 2 s, for instance while a port is taken. After about six hours, a restore would take the store for unrelated to each backup.
 
 **Cause.** The history dropped its oldest run at 10,000.
 

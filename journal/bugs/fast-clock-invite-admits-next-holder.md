@@ -1,6 +1,6 @@
 # A lost invite from a server with a fast clock admits the account's next holder (open)
 
-Found by the tester of the account fixes, on real servers. The inviter's clock was 10 minutes ahead. Within that time the invitee's server was restored in a split, and the account changed its holder, who then joined the private room.
+Found by independent testing of the account fixes, on real servers. The inviter's clock was 10 minutes ahead. Within that time the invitee's server was restored in a split, and the account changed its holder, who then joined the private room.
 
 - **Cause.** The [loss cutoff](lost-invite-admits-next-holder.md) compares the inviter's timestamp with the local clock. A slow local clock has the same effect.
 - **Tried.** Ending an invite that arrives during the recovery with a timestamp over 5 s in the future. The test passed, but new invites from that clock were refused too (`inviteWithAFastClockIsKeptDuringTheRecovery`), and a recovery can last 7 days.

@@ -1,6 +1,6 @@
 # A file crossed a second metered server although an unmetered path existed
 
-**Found by** the tester of the join and path fixes, on real servers; a regression of [the fix for metered chains](metered-chain-never-delivers-file.md).
+**Found by** independent testing of the join and path fixes, on real servers; a regression of [the fix for metered chains](metered-chain-never-delivers-file.md).
 
 **Cause.** A metered server forwarded a query to all its peers at once, so the first reply won.
 

@@ -1,6 +1,6 @@
 # A flapping link stalls a transfer
 
-Found by the heal tester. After ten short contacts, the source withheld the gap for minutes on an idle link.
+Found by independent testing of heals. After ten short contacts, the source withheld the gap for minutes on an idle link.
 
 **Cause.** `ServingGuard` took what each cut destroyed in flight for repeated requests, and counted a pack as sent when it started. The subscriber was not told of the delay, and suspended the source.
 

@@ -1,6 +1,6 @@
 # A forgotten room returned in /sync after a second restore
 
-Found by the client tester, on real servers. The room was in the `leave` section of a client that had never listed it.
+Found by independent testing of the clients, on real servers. The room was in the `leave` section of a client that had never listed it.
 
 - **Cause.** The rows of [lost joins](lost-join-stays-in-running-client.md) stay, and their reader did not check whether the user has forgotten the room.
 - **Fix.** A row also names the last lost member event, and a forgotten room is omitted if that has returned. Omitting every forgotten room would leave a lost rejoin in the client.

@@ -1,6 +1,6 @@
 # A fork canceled the power levels of its witness
 
-Found by the tester of the ranked replay. A user of level 0 forked at a lost promotion and banned members, although an administrator had saved the power levels since.
+Found by independent testing of the ranked replay. A user of level 0 forked at a lost promotion and banned members, although an administrator had saved the power levels since.
 
 **Cause.** The fork also banned the sender of an edit in the winning lineage. In the round's first trial that canceled the edit, so a concurrent edit won, and the saves under the canceled one were no witnesses. The fork's other bans became effective.
 

@@ -1,6 +1,6 @@
 # Older data of format 5 ends the rooms of a user whom format 5 reactivated (open)
 
-A lead of the operator tester, reproduced on a real server. A disk snapshot shows a user as deactivated, and the backup follows the reactivation.
+Suspected in independent testing of the operator's tools, and reproduced on a real server. A disk snapshot shows a user as deactivated, and the backup follows the reactivation.
 Restoring the backup over the snapshot deactivates the user, who leaves all rooms. The release with format 5 does the same.
 
 - **Cause.** A reactivation of format 5 leaves no record, so the backup's account equals one from before the deactivation. An account that was [created again](restore-ends-rooms-of-recreated-account.md) has the same problem, because a deactivation of format 5 has no time.

@@ -1,6 +1,6 @@
 # Diverged format 5 data undid a deactivation of the backup
 
-Found by the reviewer of the restore fixes, on real servers. A format 5 release had restored an older backup. After the restore of the newer one, a deactivated user's token worked.
+Found by an independent review of the restore fixes, on real servers. A format 5 release had restored an older backup. After the restore of the newer one, a deactivated user's token worked.
 
 - **Cause.** The data had all accounts and as many logins, so it counted as a continuation.
 - **Fix.** Data has diverged if it has a device whose number the backup has issued, and that the backup lacks. A comparison that fails on a damaged table also counts as diverged, so that the revocations are still copied.

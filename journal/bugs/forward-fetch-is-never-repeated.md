@@ -1,6 +1,6 @@
 # The fetch of a forwarded file was never repeated
 
-- **Found by** the tester of the file fixes.
+- **Found by** independent testing of the file fixes.
 - **How it showed.** Of 300 forwards in a split, 44 never got their file. Nor did a forward whose sender left the original's room in the split.
 - **Cause.** `ForwardVerifier` ignored a fetch that failed, expired or was evicted. A server that has left a room also has no right to its files.
 - **Fix.** Such forwards wait in a queue. One is retried every 30 s, and one after each fetch that succeeds. Beyond 4,096, a scan finds the others.

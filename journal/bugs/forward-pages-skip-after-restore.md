@@ -1,6 +1,6 @@
 # Forward pages skipped events after a restore
 
-Found by the tester of the sync fixes.
+Found by independent testing of the sync fixes.
 
 **Cause.** A `/messages` token had log positions but no boot. After a restore, events can return in another order, and those below the token's length counted as read. `prev_batch` had the same fault.
 

@@ -1,6 +1,6 @@
 # Forward pages served an event without its ancestor
 
-Found by the clients tester. A program that followed a room with `/messages?dir=f` lost the other side of a split.
+Found by independent testing of the clients. A program that followed a room with `/messages?dir=f` lost the other side of a split.
 
 **Cause.** A token named only a point in the history order, so late events that sort before it were skipped.
 

@@ -1,6 +1,6 @@
 # A forwarded file was deleted with its original
 
-- **Found by** the clients tester.
+- **Found by** independent testing of the clients.
 - **How it showed.** The forward stayed in the history, and its file was on no server.
 - **Cause.** A forward had one attempt at verification, in the heap, which failed while the original was unverified. Nothing fetched the file, and a fetched copy was only in the cache.
 - **Fix.** `ForwardVerifier` rescans a file's citations whenever one is verified, and all citations at a start. It fetches what a local user forwards, and makes it that user's upload.

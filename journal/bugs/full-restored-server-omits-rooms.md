@@ -1,6 +1,6 @@
 # A restored server with a full disk returns a short list of rooms
 
-The tester of the link and seal fixes found it.
+Found by independent testing of the link and seal fixes.
 
 1. Back up `south`. Its user then joins a second room on `north`.
 2. Restore the backup, leave 40 MiB free, and start `south`.

@@ -1,6 +1,6 @@
 # After a wipe, the gap of a limited timeline read as empty
 
-Found by the record tester. `/messages` up to the previous sync token returned nothing, so the client missed 80 messages.
+Found by the record check. `/messages` up to the previous sync token returned nothing, so the client missed 80 messages.
 
 **Cause.** For a room whose replay was deferred, the token stood for the end of the recovered log.
 

@@ -1,6 +1,6 @@
 # After a wipe, a gapless client skipped messages if its user had rejoined
 
-Found by the record tester. The client got one limited window in place of 50 messages and a redaction.
+Found by the record check. The client got one limited window in place of 50 messages and a redaction.
 
 **Cause.** Only the user's latest join decided whether a room is replayed.
 

@@ -1,6 +1,6 @@
 # The room search never asked a server again that one search had missed
 
-- **Found by:** the client tester.
+- **Found by:** independent testing of the clients.
 - **Symptom:** After the heal, every search said "No answer" and omitted that server's rooms.
 - **Cause:** The page skipped servers with a stored outage, and nothing else dials a server without a shared room.
 - **Fix:** The search asks those servers too, after all others. A stored outage also ends when no room and no failed dial shows it any more, so a later outage has its own start time.

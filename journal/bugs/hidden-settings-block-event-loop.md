@@ -1,6 +1,6 @@
 # Hidden visibility settings blocked the event loop
 
-Found by the tester of the overload fixes. With 4,000 large history visibility events, the initial `/sync` of a later member took over 30 s in one task.
+Found by independent testing of the overload fixes. With 4,000 large history visibility events, the initial `/sync` of a later member took over 30 s in one task.
 
 **Cause.** Each check of access parsed the setting's content, and the limit on omitted bytes did not count that.
 

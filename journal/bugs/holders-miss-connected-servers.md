@@ -1,6 +1,6 @@
 # `/holders` omitted connected servers
 
-**Found by** the tester of the path search. In a chain of four servers, all held a message, but the count stayed at 3.
+**Found by** independent testing of the path search. In a chain of four servers, all held a message, but the count stayed at 3.
 
 **Cause.** The query followed only tree edges, whereas events also cross bridges and lazy links.
 

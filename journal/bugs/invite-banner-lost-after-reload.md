@@ -1,6 +1,6 @@
 # The banner of an undelivered invite was missing after a reload
 
-- **Found by:** the client tester.
+- **Found by:** independent testing of the clients.
 - **Symptom:** In a named room with more than five other members, the banner did not return.
 - **Cause:** The page took the inviter from the invitee's member event, which lazy loading omits.
 - **Fix:** `undelivered_invites` has the `sender`.

@@ -1,6 +1,6 @@
 # A stranger could register an invited administrator's user ID
 
-Found by the clients tester. After a wipe, anyone could register a user who had level 100 and a pending invite, join the private room, and ban its members.
+Found by independent testing of the clients. After a wipe, anyone could register a user who had level 100 and a pending invite, join the private room, and ban its members.
 
 **Cause.** An exception for the invitees of direct chats applied to every room and level. No test had both an invite and a level.
 

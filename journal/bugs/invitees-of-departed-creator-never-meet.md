@@ -1,6 +1,6 @@
 # Invitees of a departed creator never meet
 
-Found by the record tester. A user created a room, invited two people and left. Both joined with 200, and never saw each other's messages.
+Found by the record check. A user created a room, invited two people and left. Both joined with 200, and never saw each other's messages.
 This file also describes the fix for the other bugs in which a departed server's copy counted as current.
 
 ## Cause

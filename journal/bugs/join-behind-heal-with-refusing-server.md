@@ -1,6 +1,6 @@
 # A join behind a heal failed if a named server lacked the room
 
-**Found by** the tester of the join and path fixes, on real servers. The [wait behind a heal](join-times-out-behind-heal.md) did not apply if a second named, connected server had answered *unknown room*.
+**Found by** independent testing of the join and path fixes, on real servers. The [wait behind a heal](join-times-out-behind-heal.md) did not apply if a second named, connected server had answered *unknown room*.
 
 **Cause.** Each attempt then lasted at most 32 s, so that the refusing server could be asked again, and no attempt was repeated after 256 s.
 

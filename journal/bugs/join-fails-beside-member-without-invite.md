@@ -1,6 +1,6 @@
 # A member without the invite ended a slow join through the inviter
 
-**Found by** the tester of the join and path fixes, on real servers. At 64 kbit/s, an invited user's join got 502 after 26 s, while the inviter's server was sending a long pack. Another connected member lacked the invite.
+**Found by** independent testing of the join and path fixes, on real servers. At 64 kbit/s, an invited user's join got 502 after 26 s, while the inviter's server was sending a long pack. Another connected member lacked the invite.
 
 **Cause.** After any server's *forbidden*, `JoinFetcher` gave each remaining source one short attempt.
 

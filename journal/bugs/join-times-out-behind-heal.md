@@ -1,6 +1,6 @@
 # A join behind the heal of other rooms timed out
 
-**Found by** a tester who reviewed recent fixes. At 24 kbit/s, a join got 502 after 100 s while its source was sending the gaps of three other rooms.
+**Found by** an independent review of recent fixes. At 24 kbit/s, a join got 502 after 100 s while its source was sending the gaps of three other rooms.
 
 **Cause.** A join's timeout was extended for the large packs of [other joins](parallel-slow-joins-time-out.md) on its connection, but not for those of a heal. A decline uses the same fetch.
 
@@ -10,7 +10,7 @@
 
 ## Joins with two sources
 
-The tester also saw the last of three parallel joins, each through two members at 32 kbit/s, get no response in 500 s. In the simulator it succeeds after 583 s, and no run hung: the joins alternate between their sources, which share the link.
+Independent testing also saw the last of three parallel joins, each through two members at 32 kbit/s, get no response in 500 s. In the simulator it succeeds after 583 s, and no run hung: the joins alternate between their sources, which share the link.
 With six joins, two failed after 754 s, because a last candidate that was reached after 256 s got no time for other rooms' packs. It now gets what remains of the 15 minutes.
 
 **Tests.** `SlowJoinTest.joinWaitsBehindTheHealOfAnotherRoom` and `joinsWithTwoSourcesWaitBehindEachOther`.

@@ -1,6 +1,6 @@
 # Joiners of an empty room never meet
 
-Found by the merge tester. Two invitees joined a private room after its creator had left, and each stayed its only member.
+Found by independent testing of merges. Two invitees joined a private room after its creator had left, and each stayed its only member.
 
 The creator's server served both joins and learned of neither. Each join now goes to that last server, which passes it on.
 

@@ -1,6 +1,6 @@
 # Servers that join through a full server never meet
 
-The tester of the link and seal fixes found it.
+Found by independent testing of the link and seal fixes.
 
 1. `hub` creates a public room and is its only server. Its free space then falls to 40 MiB.
 2. A user of `east` and a user of `west` join through `hub`. Both get 200, and each sends a message.

@@ -1,6 +1,6 @@
 # A key replacement blocks the join of an empty room
 
-Found by the operator tester. After a key replacement, the join of a local room that everybody had left got 404.
+Found by independent testing of the operator's tools. After a key replacement, the join of a local room that everybody had left got 404.
 
 A server used its own copy only if its current key had written in the room. The test is now whether it is a last server, which goes by name.
 

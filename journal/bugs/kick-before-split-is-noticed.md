@@ -1,6 +1,6 @@
 # A kick whose dialog opened before a split was noticed undid a promotion
 
-**Found by** a tester who reviewed recent fixes. The page showed the split before the user confirmed, but the kick still demoted its target, which replaced the other side's power levels.
+**Found by** an independent review of recent fixes. The page showed the split before the user confirmed, but the kick still demoted its target, which replaced the other side's power levels.
 
 **Cause.** The dialog kept the action and the warning that were chosen when its button was rendered.
 

@@ -1,6 +1,6 @@
 # The web client dropped a kick notice and its draft
 
-**Found by** the client tester. After a kick, an invite and its withdrawal, the page showed the notice once, and dropped the room at the next load.
+**Found by** independent testing of the clients. After a kick, an invite and its withdrawal, the page showed the notice once, and dropped the room at the next load.
 
 **Cause.** The page put the kick back in place of the withdrawal only if its previous member event was the join. The first load had cached the kick. A page that showed the invite forgot the room's past altogether.
 

@@ -1,6 +1,6 @@
 # A kicked moderator keeps their rights
 
-Found by the web tester. A moderator who was kicked from a public room joined again and banned others, and could not be demoted while out.
+Found by independent testing of the web client. A moderator who was kicked from a public room joined again and banned others, and could not be demoted while out.
 
 A power level outlasts the membership. A kick now demotes first, and its dialog says so, or warns if the user cannot change levels. The People tab lists moderators who have left.
 

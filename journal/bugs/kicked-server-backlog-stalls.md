@@ -1,6 +1,6 @@
 # The backlog of a kicked server stalls behind a proxy
 
-Found by the tester of leads. At 32 kbit/s through a TCP proxy, none of 400 messages arrived in 150 s.
+Found by independent testing of earlier suspicions. At 32 kbit/s through a TCP proxy, none of 400 messages arrived in 150 s.
 
 **Cause.** The proxy hid the round trip, so a trial timed out before one whole chunk had arrived. Each further trial waited behind the data of the last, after four times the backoff.
 

@@ -1,6 +1,6 @@
 # A member that lacked a ban reported it as lifted
 
-Found by the tester of the [ban query](removal-notice-outlasts-its-cause.md), which had begun to ask other members. One that had not yet received the ban answered from the join before it.
+Found by independent testing of the [ban query](removal-notice-outlasts-its-cause.md), which had begun to ask other members. One that had not yet received the ban answered from the join before it.
 
 **Fix.** The query names the ban's event, and a server without that event gives no answer.
 

@@ -1,6 +1,6 @@
 # A decline is dropped if the first member lacks the invite
 
-Found by the tester of the core. The members listed the user as invited for good, and the user had no invite left to decline.
+Found by independent testing of the core. The members listed the user as invited for good, and the user had no invite left to decline.
 
 **Cause.** In a private room, the refusal of [lagging-member-forbids-invited-join.md](lagging-member-forbids-invited-join.md). In a public one, a history without the invite counted as complete.
 

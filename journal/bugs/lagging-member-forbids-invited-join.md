@@ -1,6 +1,6 @@
 # A member that lacks an invite forbids the invitee's join
 
-Found by the tester of the core. In a split, the invitee reached only a member that had not received the invite, and got a final 403.
+Found by independent testing of the core. In a split, the invitee reached only a member that had not received the invite, and got a final 403.
 
 **Cause.** `JoinFetcher` ranked any member's refusal above an unreachable server.
 

@@ -1,6 +1,6 @@
 # Invites made a `/sync` response of 33 MB
 
-Found by the clients tester. 64 rooms with eight state events of 64 KiB each gave the invitee a response larger than the response pool, which never completed.
+Found by independent testing of the clients. 64 rooms with eight state events of 64 KiB each gave the invitee a response larger than the response pool, which never completed.
 
 **Cause.** An invite to a room that the server holds copied the state whole. Only invites from other servers had a size limit.
 

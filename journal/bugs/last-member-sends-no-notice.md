@@ -1,6 +1,6 @@
 # A member that left after an erasure sent no notice
 
-Found by a tester who reviewed the fixes. An author redacted a message and left a second later. A server that had left earlier kept the text.
+Found by an independent review of the fixes. An author redacted a message and left a second later. A server that had left earlier kept the text.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # An older bundle ended the wait for a partly stored stream
 
-Found by a tester who reviewed recent fixes. A link failed after it had delivered a moderator's redactions, and before the demotion that canceled them.
+Found by an independent review of recent fixes. A link failed after it had delivered a moderator's redactions, and before the demotion that canceled them.
 The origin then imported a bundle that the same source had written before the demotion, and erased the messages on all servers.
 
 ## Cause

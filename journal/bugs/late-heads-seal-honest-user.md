@@ -1,6 +1,6 @@
 # A late answer was taken for withheld heads
 
-Found by the reviewer of the seal changes, by reading. The rule of eight arrivals without an answer had cut the allowance for an honest server's late answer from 10 minutes to 70 s, and a test had lost that input.
+Found by an independent review of the seal changes, by reading. The rule of eight arrivals without an answer had cut the allowance for an honest server's late answer from 10 minutes to 70 s, and a test had lost that input.
 
 **Cause.** The rule did not distinguish a request that is delayed on the link from one that the server ignores.
 

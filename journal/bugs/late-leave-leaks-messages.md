@@ -1,6 +1,6 @@
 # An account's next holder read messages from after the deactivation
 
-Found by the reviewer of the deactivation IDs, on real servers. The leave waited for a recovery, and the reactivated user read up to it as a former member.
+Found by an independent review of the deactivation IDs, on real servers. The leave waited for a recovery, and the reactivated user read up to it as a former member.
 
 - Cause: the room was marked as forgotten only if the reactivation preceded the leave, and any later invite removed the mark.
 - Fix: `ReadAccess` gives a reactivated user nothing for a join that a deactivation has ended, in any order of steps.

@@ -1,6 +1,6 @@
 # One page of `/late` had 32 MB
 
-Found by the clients tester, with 500 late messages of 64 kB and `include_events=true`. It stalled the server for 1.8 s.
+Found by independent testing of the clients, with 500 late messages of 64 kB and `include_events=true`. It stalled the server for 1.8 s.
 
 **Cause.** The page was limited by count only.
 

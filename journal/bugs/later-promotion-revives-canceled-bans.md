@@ -1,6 +1,6 @@
 # A later promotion revives a ban that a heal canceled
 
-Found by the core tester; the repairs introduced it. A heal rightly canceled a ban, because its sender's promotion was canceled. When the owner promoted that user, at any later time,
+Found by independent testing of the core; the repairs introduced it. A heal rightly canceled a ban, because its sender's promotion was canceled. When the owner promoted that user, at any later time,
 their server wrote the ban again. Nobody could prevent it, because an unban of a joined user gets 403.
 
 **Cause.** A lost revocation waited without a limit until the current state authorized its sender, whatever had taken the right away.

@@ -1,6 +1,6 @@
 # After a restore or wipe, a lazily loading client kept banned users as joined
 
-Found by the record tester. A client with `lazy_load_members` got a window without the bans and leaves that it had missed.
+Found by the record check. A client with `lazy_load_members` got a window without the bans and leaves that it had missed.
 
 ## Cause
 

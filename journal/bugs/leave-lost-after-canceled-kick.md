@@ -1,6 +1,6 @@
 # A heal that canceled a kick undid the user's confirmed leave
 
-Found by the tester of the leads. A kicked user called `/leave` and `/forget`. The heal canceled the kick, and the user was joined again.
+Found by independent testing of earlier suspicions. A kicked user called `/leave` and `/forget`. The heal canceled the kick, and the user was joined again.
 
 **Cause.** The authorization rules refuse a leave after a kick or ban, so `/leave` answered 200 and recorded nothing. No test of the membership endpoints had a split.
 

@@ -1,6 +1,6 @@
 # The leave section ended with a synthetic redaction
 
-Found by the clients tester, with a seal and a ban across a split.
+Found by independent testing of the clients, with a seal and a ban across a split.
 
 **Cause.** Synthetic redactions are written after the timeline, whose last event was already the member event. That event also ignored the timeline's filter.
 

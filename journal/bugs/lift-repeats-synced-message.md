@@ -1,6 +1,6 @@
 # An automatic lift repeated messages in `/sync`
 
-Found by the tester of the link and seal fixes. A reader had a message, its server then imported a provisional seal and its lift together, and `/sync` sent the message again. Release d310361 does not have the bug.
+Found by independent testing of the link and seal fixes. A reader had a message, its server then imported a provisional seal and its lift together, and `/sync` sent the message again. Release d310361 does not have the bug.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # One address blocked all logins
 
-Found by the clients tester, with `client.rate_limit = false` and 300 connections that repeat a login.
+Found by independent testing of the clients, with `client.rate_limit = false` and 300 connections that repeat a login.
 
 **Cause.** Password hashes waited in one FIFO queue, which refused whoever came last. No test had two clients in that queue.
 

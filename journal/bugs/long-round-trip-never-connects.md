@@ -1,6 +1,6 @@
 # A path whose round trip has grown never connects
 
-Found by the heal tester. After an outage, a round trip of 3.6 s gave no connection, and a metered server needed two minutes at 1.2 s.
+Found by independent testing of heals. After an outage, a round trip of 3.6 s gave no connection, and a metered server needed two minutes at 1.2 s.
 
 **Cause.** Dial timeouts followed the last measured round trip, up to 3.5 s, and only a dial that was answered in time measured a new one.
 

@@ -1,6 +1,6 @@
 # A lost invite admitted an account's next holder
 
-Found by the tester of the account fixes; d310361 has it too. A restore in a split lost a delivered invite. The user was deactivated and reactivated for another person, who then joined the private room on that invite.
+Found by independent testing of the account fixes; d310361 has it too. A restore in a split lost a delivered invite. The user was deactivated and reactivated for another person, who then joined the private room on that invite.
 
 - **Cause.** Only its timestamp tells such an invite from a new one, and that cutoff ended with the recovery. A recovery fetches no room in which the server has only an invite.
 - **Fix.** The cutoff stays. A deactivation sets it too, and so does either command after the recovery, until a restart. A delivered invite is declined once a join attempt has fetched its timestamp.

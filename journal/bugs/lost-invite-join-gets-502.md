@@ -1,6 +1,6 @@
 # A join got 502 without end for an invite that a restore had lost
 
-Found by the client tester. The inviter's server was restored after it had delivered the invite. In a followed room every join got 502, and otherwise 403, and the invite stayed listed.
+Found by independent testing of the clients. The inviter's server was restored after it had delivered the invite. In a followed room every join got 502, and otherwise 403, and the invite stayed listed.
 
 **Cause.** The invitee's server assumed that the room would receive every delivered invite, and the restored server knew of nothing to withdraw.
 

@@ -1,6 +1,6 @@
 # A ban under a promotion that lost its key was undone, and never repaired
 
-Found by the tester of the fix for forks. The heal canceled a new moderator's ban, and repeating the promotion did not restore it.
+Found by independent testing of the fix for forks. The heal canceled a new moderator's ban, and repeating the promotion did not restore it.
 
 **Cause.** The replay [canceled the ban](lost-promotion-evicts-invitees.md), and `LocalRevocation.hasLapsed` took every later promotion of its sender for a reason to let it lapse.
 

@@ -1,6 +1,6 @@
 # A lost promotion let a moderator ban or seal a later administrator
 
-Found by the tester of the fix for forks. A moderator whose promotion to 100 was lost or canceled banned, on a fork or in the split, a user whom the other side had promoted above the moderator.
+Found by independent testing of the fix for forks. A moderator whose promotion to 100 was lost or canceled banned, on a fork or in the split, a user whom the other side had promoted above the moderator.
 
 **Cause.** Step 3 of a sweep tested the target's promotion against the lost rank. Steps 4 and 5 lowered the rank afterwards, and the round of the lower rank skipped the test.
 

@@ -1,6 +1,6 @@
 # A heal canceled the changes of a moderator whose promotion lost its key
 
-Found by the tester of the [fix for forks](lost-promotion-keeps-power-on-forks.md), which caused it. Whenever both sides of a split edited the power levels, the heal dropped the topics, bans and invitees of one side's new moderators.
+Found by independent testing of the [fix for forks](lost-promotion-keeps-power-on-forks.md), which caused it. Whenever both sides of a split edited the power levels, the heal dropped the topics, bans and invitees of one side's new moderators.
 That happened even if the other side had promoted the same user, in an edit that became active one round later.
 
 **Cause.** Step 4 of a sweep canceled every event that the winning levels forbid, because a change in the split and a later fork can give the same graph.

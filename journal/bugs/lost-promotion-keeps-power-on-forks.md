@@ -1,6 +1,6 @@
 # A promotion that lost its key kept its power on forks
 
-Found by the tester of the ranked replay; version 12 does not have it. A promotion lost to a higher user's concurrent power levels, so the user had level 0 in every current state.
+Found by independent testing of the ranked replay; version 12 does not have it. A promotion lost to a higher user's concurrent power levels, so the user had level 0 in every current state.
 Their hostile server later forked from the promotion, and its bans and join rules stood. The same held for `users_default`, a lower threshold, a demotion of a ban's target, and an entry that was removed while it equaled a default that was lowered later.
 
 **Cause.** An event was authorized by its own auth events unless they were canceled, and only an explicit change restricted. A loser stays live, and no later event is a demotion, because the level is already 0.

@@ -1,6 +1,6 @@
 # A user whose promotion lost its key posted on a fork without a seal
 
-Found by the tester of the fix for forks. In an announcement room, a hostile server's messages that cited only a lost promotion were all shown.
+Found by independent testing of the fix for forks. In an announcement room, a hostile server's messages that cited only a lost promotion were all shown.
 
 **Cause.** `Evasions` searched the winning lineage for the event that took the right away, and no state of that lineage had granted it.
 

@@ -1,6 +1,6 @@
 # A ban that a promotion of its target canceled returned later
 
-Found by the tester of the witness rule. A moderator under a lost promotion banned a user whom the creator concurrently promoted. When the moderator later exceeded that user, the server repeated the ban.
+Found by independent testing of the witness rule. A moderator under a lost promotion banned a user whom the creator concurrently promoted. When the moderator later exceeded that user, the server repeated the ban.
 
 **Cause.** A revocation did not lapse if its sender's promotion had lost its key, even if the former level lacked the right too.
 

@@ -1,6 +1,6 @@
 # The search for repairs was quadratic and ran in one task
 
-**Found by** the review tester: after 4,000 changes of one level lost a merge, sends in other rooms waited 41 s, and again after each start.
+**Found by** independent testing of recent fixes: after 4,000 changes of one level lost a merge, sends in other rooms waited 41 s, and again after each start.
 
 **Cause.** Each lost revocation parsed and kept all later events of its key, and one poll visited all revocations, from the first again after each repair.
 

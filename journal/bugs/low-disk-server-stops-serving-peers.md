@@ -1,6 +1,6 @@
 # A server with a low disk stops serving its peers
 
-Found by the storage tester. Below 64 MiB free, a server's confirmed messages did not leave it in a heal, and queries to it got 502.
+Found by independent testing of storage. Below 64 MiB free, a server's confirmed messages did not leave it in a heal, and queries to it got 502.
 
 **Cause.** Without storage, `Connection` left received packs queued, while the subscriptions and their credit stayed open. At 1 MiB of queued packs the connection
 stopped reading, also credit, requests and relay circuits. Nothing that waited for an import was told.

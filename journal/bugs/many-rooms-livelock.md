@@ -1,6 +1,6 @@
 # Many rooms livelock after a flapping link
 
-Found by the heal tester. Two servers with 3,000 rooms needed 150 s, and suspended each other thousands of times.
+Found by independent testing of heals. Two servers with 3,000 rooms needed 150 s, and suspended each other thousands of times.
 
 **Cause.** Relinking the rooms exhausted the overhead budget. Each end took the other's throttle for withholding, and its resynchronizations kept the budget exhausted.
 

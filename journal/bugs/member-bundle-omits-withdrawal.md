@@ -1,6 +1,6 @@
 # A member's bundle delivers an invite, and its later bundles omit the ban
 
-Found by the tester of the operator's tools. The banned user kept the invite, joined, and got a send confirmed.
+Found by independent testing of the operator's tools. The banned user kept the invite, joined, and got a send confirmed.
 
 **Cause.** Any member exports the room to an invitee, but only the servers that wrote or ended the invite had a withdrawal to deliver.
 

@@ -1,6 +1,6 @@
 # A file never crossed a chain of seven metered hops
 
-**Found by** a tester who reviewed recent fixes; a regression of [the preference for unmetered paths](metered-server-forwards-oversized-file.md). A departed uploader's file did not cross eight metered servers in 161 s, while a message took 8 s.
+**Found by** an independent review of recent fixes; a regression of [the preference for unmetered paths](metered-server-forwards-oversized-file.md). A departed uploader's file did not cross eight metered servers in 161 s, while a message took 8 s.
 
 **Cause.** Each hop waited 3 s before it queried a metered peer, and the reader's search ends after 20 s.
 

@@ -1,6 +1,6 @@
 # A metered server behind NAT never reached the surviving relay
 
-**Found by** a reviewer of the fixes, with a scenario on real servers. A metered site was cut off, and its own relay was killed at the heal. One of its servers had not
+**Found by** an independent review of the fixes, with a scenario on real servers. A metered site was cut off, and its own relay was killed at the heal. One of its servers had not
 converged after 100 s, or after 3,000 s in the simulator.
 
 **Cause.** The planner put the dials for rooms without a parent strictly before all other urgent ones. A metered server has 18 B/s for urgent retries, and those parents took

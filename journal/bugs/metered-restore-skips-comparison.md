@@ -1,6 +1,6 @@
 # A restored metered server dialed only its seeds
 
-- **Found by** the tester of the operator's tools.
+- **Found by** independent testing of the operator's tools.
 - **How it showed.** 403, a short room list, and left rooms that never returned, with all servers reachable.
 - **Cause.** `DirectorySweep` never dialed for a metered server with an address, even with a known loss.
 - **Fix.** Uncompared servers are dialed by a metered server too, 2 a second.

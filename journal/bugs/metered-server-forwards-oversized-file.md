@@ -1,6 +1,6 @@
 # A metered server forwarded files of any size
 
-**Found by** the tester of the path search. In a partial cut, a 20 MiB file crossed a metered server with `media.max_file_mib = 1` and no reader.
+**Found by** independent testing of the path search. In a partial cut, a 20 MiB file crossed a metered server with `media.max_file_mib = 1` and no reader.
 
 **Cause.** Only a server that stored a file checked its length, and the first reply won, metered or not.
 

@@ -1,6 +1,6 @@
 # Joins by the previous release fail or split a room
 
-Found by a tester who reviewed the fix for [departed servers](invitees-of-departed-creator-never-meet.md). A server of the previous release got 404 for an invite whose sender had left, and its join of an empty room did not meet a later one.
+Found by an independent review of the fix for [departed servers](invitees-of-departed-creator-never-meet.md). A server of the previous release got 404 for an invite whose sender had left, and its join of an empty room did not meet a later one.
 
 **Cause.** That release ignores referrals, and offers no join to a last server.
 

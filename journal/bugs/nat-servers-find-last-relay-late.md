@@ -1,6 +1,6 @@
 # Metered servers behind NAT needed four minutes to find the one relay that had returned
 
-**Found by** the core tester; a case that [the fix for starved probes](metered-nat-misses-surviving-relay.md) left open. Twenty relays at headquarters were down, and the one at a depot returned after a split.
+**Found by** independent testing of the core; a case that [the fix for starved probes](metered-nat-misses-surviving-relay.md) left open. Twenty relays at headquarters were down, and the one at a depot returned after a split.
 
 **Cause.** Only the first two candidates get urgent probes. The others shared 12 B/s in turn, whatever their site, which is one probe in about 15 s.
 

@@ -1,6 +1,6 @@
 # A wiped server with a new key detects no loss from bundles
 
-Found by the tester of the operator's tools. The server's own events returned in bundles, but it knew of no loss. A stranger registered a lost user's ID, and a left room never returned.
+Found by independent testing of the operator's tools. The server's own events returned in bundles, but it knew of no loss. A stranger registered a lost user's ID, and a left room never returned.
 
 **Cause.** `RoomCompleteness` watched only the chain of the current key. `BundleImport` also looked for returned events only at its end, so a restart during an import hid the loss.
 

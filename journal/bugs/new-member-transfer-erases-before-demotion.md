@@ -1,6 +1,6 @@
 # An origin erased in mid-transfer, because its source was no member in the part that it held
 
-Found by a tester of the core. A server that had joined during a split sent the origin a demoted moderator's redactions, a backlog, and then the demotion.
+Found by independent testing of the core. A server that had joined during a split sent the origin a demoted moderator's redactions, a backlog, and then the demotion.
 The origin erased after the first packs, for all servers. Four other finds have the same cause:
 [a broken link](new-member-link-erases-before-demotion.md), [a bundle](new-member-bundle-erases-before-demotion.md),
 [a kicked origin](kicked-origin-erases-between-contacts.md) and [a wiped one](wiped-origin-erases-during-import.md).

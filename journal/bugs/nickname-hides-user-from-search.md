@@ -1,6 +1,6 @@
 # A nickname hides a user from the directory
 
-Found by the tester of reports. A search for a user's name failed if they had another name in the searcher's first room.
+Found by independent testing of earlier suspicions. A search for a user's name failed if they had another name in the searcher's first room.
 
 **Cause.** Only one member event of a remote user was examined, and none of a local one. **Fix.** Each is examined until one matches.
 

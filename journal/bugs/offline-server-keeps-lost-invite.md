@@ -1,6 +1,6 @@
 # A lost invite got 502 while any unrelated server was down
 
-Found by the reviewer of the fix for [lost invites](lost-invite-join-gets-502.md), who also saw a second restore drop the `leave` entries of destroyed rooms.
+Found by an independent review of the fix for [lost invites](lost-invite-join-gets-502.md), who also saw a second restore drop the `leave` entries of destroyed rooms.
 
 **Cause.** The restored server called an invite lost only after it had compared every server of the directory. Each restore replaced the list of destroyed rooms.
 

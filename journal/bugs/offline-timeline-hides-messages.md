@@ -1,6 +1,6 @@
 # Offline, the timeline shows neither a message nor a notice
 
-Found by the web tester. A message that was sent while scrolled far back did not appear, and a room with a badge showed only old messages.
+Found by independent testing of the web client. A message that was sent while scrolled far back did not appear, and a room with a badge showed only old messages.
 
 The jump to the newest events waited for a request. It now goes to the end of the loaded window at once, where unsent messages are. An outdated window with unread messages says that more need a connection.
 

@@ -1,6 +1,6 @@
 # An old demotion was repeated after a later raise of `users_default`
 
-**Found by** the core tester, after two admins had removed the same entry in a split.
+**Found by** independent testing of the core, after two admins had removed the same entry in a split.
 
 **Cause.** The index of lifts compared the entries of `users`, and a repair wrote a removed entry as an explicit level.
 

@@ -1,6 +1,6 @@
 # Old forks suspend an honest server
 
-Found by the core tester. A new member suspended a server for 128 s for the forks of its 12 past restores.
+Found by independent testing of the core. A new member suspended a server for 128 s for the forks of its 12 past restores.
 
 **Cause.** The suspension doubled with each fork beyond four, and a new member receives all of them at once.
 

@@ -1,6 +1,6 @@
 # A server of the previous release could not answer an invite to a new room
 
-Found by the tester of the ranked replay. The first direct chat between two servers that had not connected got the new room version. The join got 403 until the upgrade, and a decline was lost for good.
+Found by independent testing of the ranked replay. The first direct chat between two servers that had not connected got the new room version. The join got 403 until the upgrade, and a decline was lost for good.
 
 **Cause.** The creating server knew a peer's release only from a `Hello` since its start, and a decline needs the room's history.
 

@@ -1,6 +1,6 @@
 # `/messages` ignored a sync token from before the room
 
-Found by the tester of the leads. `dir=b&from=TOKEN` returned messages that followed the token.
+Found by independent testing of earlier suspicions. `dir=b&from=TOKEN` returned messages that followed the token.
 
 **Cause.** Position 0 meant no bound, for the sake of tokens from before a wipe.
 

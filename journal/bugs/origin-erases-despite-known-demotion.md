@@ -1,6 +1,6 @@
 # An origin erased for a redaction that a known demotion cancels
 
-Found by the merge tester. A moderator banned an author and redacted ten messages in a split, while the author's server already held the moderator's demotion.
+Found by independent testing of merges. A moderator banned an author and redacted ten messages in a split, while the author's server already held the moderator's demotion.
 After the heal the ban and the redactions were canceled, and the messages were erased on every server.
 
 ## Cause

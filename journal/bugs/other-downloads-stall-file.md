@@ -1,6 +1,6 @@
 # Files stayed at 504 while the room's messages arrived
 
-**Found by** the client tester, on three real servers, in five forms:
+**Found by** independent testing of the clients, on three real servers, in five forms:
 
 | Form | Cause |
 |---|---|

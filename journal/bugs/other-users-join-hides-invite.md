@@ -1,6 +1,6 @@
 # Another user's join hid an invite
 
-Found by a tester who reviewed the fixes. A user joined through a member that lacked a second local user's invite. That invite left `/sync`, and its join got 403.
+Found by an independent review of the fixes. A user joined through a member that lacked a second local user's invite. That invite left `/sync`, and its join got 403.
 
 ## Cause
 

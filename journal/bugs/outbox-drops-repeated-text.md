@@ -1,6 +1,6 @@
 # The outbox drops a text that another device has sent
 
-Found by the client tester. After an expired login, an unsent "Yes" was discarded because the user's laptop had sent "Yes" meanwhile.
+Found by independent testing of the clients. After an expired login, an unsent "Yes" was discarded because the user's laptop had sent "Yes" meanwhile.
 
 A transaction ID is valid for one device, so the page searched the history for its earlier attempt, by text or file name. The content now carries the transaction ID, and the page compares that.
 

@@ -1,6 +1,6 @@
 # A banned user who padded each message was not sealed
 
-Found by the reviewer of the seal changes. A peer named one invented head and padded each message to 16 KiB. It had no seal after 700 s; d310361 sealed it after 76 s.
+Found by an independent review of the seal changes. A peer named one invented head and padded each message to 16 KiB. It had no seal after 700 s; d310361 sealed it after 76 s.
 
 ## Cause
 

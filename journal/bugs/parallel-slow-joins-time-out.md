@@ -1,6 +1,6 @@
 # Parallel joins over a slow link failed while their source was sending
 
-**Found by** the core tester; a regression that [the fix for one slow join](slow-join-times-out.md) left open. Of three joins over 64 kbit/s, one got 502 "no server is reachable" after 100 s.
+**Found by** independent testing of the core; a regression that [the fix for one slow join](slow-join-times-out.md) left open. Of three joins over 64 kbit/s, one got 502 "no server is reachable" after 100 s.
 
 **Cause.** A connection carries one large pack at a time, so a room gets no byte while it waits behind other rooms. Only the room's own bytes extended its timeouts.
 

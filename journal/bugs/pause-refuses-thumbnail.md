@@ -1,6 +1,6 @@
 # A pause made a server refuse a valid thumbnail
 
-Found by the clients tester. After a `SIGSTOP` of 6 s during a decode, the image got 413 for ten minutes.
+Found by independent testing of the clients. After a `SIGSTOP` of 6 s during a decode, the image got 413 for ten minutes.
 
 **Cause.** The timeout measured elapsed time, and a refusal is cached.
 

@@ -1,6 +1,6 @@
 # An unanswered invite blocked "Message a person" in a split
 
-- **Found by:** the client tester.
+- **Found by:** independent testing of the clients.
 - **Symptom:** The page reported an unreachable server, and opened no chat.
 - **Cause:** `joinDirectRoom` threw the failure of the join.
 - **Fix:** After a failed join the page creates a room. The invite stays listed.

@@ -1,6 +1,6 @@
 # A notice for a server of an earlier release kept a connection open
 
-A reviewer's lead, confirmed in the simulator. The connection to a departed server that ignores notices stayed open until its upgrade, and was dialed again each time that the peer closed it as idle.
+Suspected in an independent review, confirmed in the simulator. The connection to a departed server that ignores notices stayed open until its upgrade, and was dialed again each time that the peer closed it as idle.
 
 **Cause.** The outbox requested a connection while any delivery was unanswered, also if the peer lacked its feature.
 

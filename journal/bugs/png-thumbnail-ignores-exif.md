@@ -1,5 +1,5 @@
 # A PNG thumbnail ignored the Exif orientation
 
-Found by the clients tester. Only JPEG files were searched for it. `PngChunks` now reads the first `eXIf` chunk, up to 64 KiB, with the same parser.
+Found by independent testing of the clients. Only JPEG files were searched for it. `PngChunks` now reads the first `eXIf` chunk, up to 64 KiB, with the same parser.
 
 **Test.** `ThumbnailRendererTest.exifOrientationOfAPngFileIsApplied`. **Cost.** None. A thumbnail that is already cached keeps its orientation.

@@ -1,6 +1,6 @@
 # One thumbnail allocated 250 MiB
 
-Found by the clients tester, with a palette PNG file that has an `sPLT` chunk of 24 MiB.
+Found by independent testing of the clients, with a palette PNG file that has an `sPLT` chunk of 24 MiB.
 
 **Cause.** ImageIO parses all chunks of a palette image although it is told to ignore metadata, and allocates five arrays for `sPLT` before it reads an entry. The mutation test changes one byte of a small file, so it never made a large chunk.
 

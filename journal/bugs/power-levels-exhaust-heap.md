@@ -1,6 +1,6 @@
 # Power levels events exhausted the heap
 
-Found by the clients tester. One user, within the default rate limits, ended a server in two minutes with 890 power levels events of 8,000 entries each.
+Found by independent testing of the clients. One user, within the default rate limits, ended a server in two minutes with 890 power levels events of 8,000 entries each.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A display name change undid a concurrent kick (partly open in room version 12)
 
-Found by the merge tester. A moderator changed their name and the topic in a split, and the creator kicked them. After the heal they were joined, and the topic stayed.
+Found by independent testing of merges. A moderator changed their name and the topic in a split, and the creator kicked them. After the heal they were joined, and the topic stayed.
 
 **Cause.** A profile change is a `join`. It is replayed after the kick, and passes as a rejoin of a public room.
 

@@ -1,6 +1,6 @@
 # A deferred profile change undid a leave
 
-Found by the tester of the recovery fixes. After a restore in a split, a stale member returned a room without the user's leave, and the server wrote a join with the new name.
+Found by independent testing of the recovery fixes. After a restore in a split, a stale member returned a room without the user's leave, and the server wrote a join with the new name.
 
 **Cause.** One member's answer counted as the complete room.
 

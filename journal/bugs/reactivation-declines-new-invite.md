@@ -1,6 +1,6 @@
 # A reactivated user's new invite is declined if the inviter's clock is slow
 
-Found by the reviewer of the deactivation fixes, on real servers. The inviter could not invite the user until its clock had passed the reactivation.
+Found by an independent review of the deactivation fixes, on real servers. The inviter could not invite the user until its clock had passed the reactivation.
 
 - **Cause.** A reactivation after a loss ends the invites with an earlier timestamp.
 - **Fix.** An invite that follows the decline is kept whatever its timestamp, so the inviter can repeat it.

@@ -1,6 +1,6 @@
 # A reactivation cancels the leaves of a deactivation
 
-Found by the tester of leads. A user who was deactivated and reactivated on a low disk kept all rooms.
+Found by independent testing of earlier suspicions. A user who was deactivated and reactivated on a low disk kept all rooms.
 
 **Cause.** The sweep examines only the users who are deactivated at that time. **Fix.** A reactivation is refused while the user has a membership or an invite.
 

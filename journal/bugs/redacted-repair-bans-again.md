@@ -1,6 +1,6 @@
 # Erasing a repair turned it into a new ban
 
-**Found by** the core tester, who redacted the second ban notice and restarted its server.
+**Found by** independent testing of the core, which redacted the second ban notice and restarted its server.
 
 **Cause.** The marker was a content property, which erasure removes. The index then took the repair for an original revocation that no unban follows.
 

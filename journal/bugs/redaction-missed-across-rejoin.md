@@ -1,6 +1,6 @@
 # A client kept a message that was redacted between a leave and a rejoin
 
-Found by the record tester, in a room with the visibility `joined`.
+Found by the record check, in a room with the visibility `joined`.
 
 **Cause.** A page omitted a redaction that the user may not read, without a look at its target. The window of a rejoin had no redactions at all.
 

@@ -1,6 +1,6 @@
 # After a wipe in a split, a stranger registered a lost user ID
 
-Found by the tester of the recovery fixes. The stranger then read that user's private room, which only a cut-off server held.
+Found by independent testing of the recovery fixes. The stranger then read that user's private room, which only a cut-off server held.
 
 **Cause.** Registration waited for the reachable peers only, although its success asserts that no room reserves the name.
 

@@ -1,6 +1,6 @@
 # A rejoin activated canceled redactions
 
-Found by the merge tester. A kick canceled a moderator's concurrent redactions. When the user joined again, at level 0, they took effect and the messages were erased.
+Found by independent testing of merges. A kick canceled a moderator's concurrent redactions. When the user joined again, at level 0, they took effect and the messages were erased.
 A promotion, an unban and the lift of a seal did the same.
 
 ## Cause

@@ -1,6 +1,6 @@
 # A rejoin between two pages of /sync loses messages
 
-Found by the client tester, from a record's `K15_page_skips_event`; the narrower range for former members introduced it. A page for a kicked user omitted a message that was concurrent with the kick.
+Found by independent testing of the clients, from a record's `K15_page_skips_event`; the narrower range for former members introduced it. A page for a kicked user omitted a message that was concurrent with the kick.
 The user joined again before the last page, and the client continued behind that message with `limited: false`.
 
 **Cause.** Only a client that had reached the `leave` section was told of the gap.

@@ -1,6 +1,6 @@
 # A former member that rejoined in a split kept erased texts
 
-**Found by** the core tester, with random churn on real servers. A server left, rejoined in a split and fetched a text. It then left again, or the merge dropped its join. It never erased the text.
+**Found by** independent testing of the core, with random churn on real servers. A server left, rejoined in a split and fetched a text. It then left again, or the merge dropped its join. It never erased the text.
 
 **Cause.** A sender skipped every target that followed the recipient's last known removal, and stored its cursor. A later removal did not rewind the cursor, an old leave hid a dropped join,
 and of concurrent removals only the last stored one counted. The texts that followed a dropped join on its own side got no notice either.

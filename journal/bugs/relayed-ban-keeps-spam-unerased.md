@@ -1,6 +1,6 @@
 # A banned origin never confirmed a relayed redaction
 
-Found by a tester who reviewed the fixes. The creator's server was down, and a plain member delivered a redaction and a ban. No server erased the text.
+Found by an independent review of the fixes. The creator's server was down, and a plain member delivered a redaction and a ban. No server erased the text.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # Restoring a format 5 backup undid later deactivations and logouts
 
-- **Found by** the tester of the restore fixes.
+- **Found by** independent testing of the restore fixes.
 - **How it showed.** With the replaced data intact, the restore warned that it was older than the backup, and ended logins worked again.
 - **Cause.** A format 5 store's run ends at its last sequence number. The purge of a backup wrote once for each value in the value log, so the backup seemed to be ahead of its source.
 - **Fix.** The run of a format 5 backup ends at its sequence number less an upper bound of those writes (`ValueMover.estimatePurgeWriteCount`). The exact number is stored nowhere.

@@ -1,6 +1,6 @@
 # An origin erased on the heads of its own removal
 
-Found by a tester who reviewed the fixes. A bundle's writer regarded the origin as kicked, and sent only the kick's past, without a demotion that it held. A second user had joined on the origin, which then erased for the demoted moderator, on all servers.
+Found by an independent review of the fixes. A bundle's writer regarded the origin as kicked, and sent only the kick's past, without a demotion that it held. A second user had joined on the origin, which then erased for the demoted moderator, on all servers.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # The notice of a removal outlasts its cause
 
-Found by the web tester. "Banned you" stayed after an unban and a reload. A withdrawn invite became "removed you", with a refused request every 2 s.
+Found by independent testing of the web client. "Banned you" stayed after an unban and a reload. A withdrawn invite became "removed you", with a refused request every 2 s.
 
 The page read its membership from the state of a former room, which ends at the departure, and called every `leave` by another user a kick. It now takes the member event that ends the timeline,
 and looks at the membership that it replaced. A former room that answers 403 has an empty timeline.

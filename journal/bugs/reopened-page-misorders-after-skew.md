@@ -1,6 +1,6 @@
 # A page that opens after a future-dated event can misorder a healed message
 
-**Found by** a tester who reviewed recent fixes, on a server whose clock was an hour fast. The server's order was B, A, and the page showed A, B until it loaded its window again.
+**Found by** an independent review of recent fixes, on a server whose clock was an hour fast. The server's order was B, A, and the page showed A, B until it loaded its window again.
 
 **Cause.** The page appends a message whose timestamp exceeds all that it knows. It does not know an event without a row that arrived before it was opened, or in a gap of the sync.
 

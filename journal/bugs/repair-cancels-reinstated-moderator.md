@@ -1,6 +1,6 @@
 # The repair of a lifted demotion canceled the moderator's later bans and redactions
 
-**Found by** the review tester, in a three-way split that healed in two steps.
+**Found by** independent testing of recent fixes, in a three-way split that healed in two steps.
 
 **Cause.** The repair is concurrent with the acts of a moderator who was promoted again on the third side. `RightRevocations` took it for a new demotion, so the
 redaction was suppressed, and the ban that the replay canceled was not due a repair.

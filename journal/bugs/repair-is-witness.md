@@ -1,6 +1,6 @@
 # An automatic repair is a witness (open)
 
-Found by the tester of the witness rule. In a heal in steps, a server repaired a lost demotion before a new moderator's changes arrived. The repair witnessed the loss of that moderator's promotion, so the changes were canceled although no user had acted.
+Found by independent testing of the witness rule. In a heal in steps, a server repaired a lost demotion before a new moderator's changes arrived. The repair witnessed the loss of that moderator's promotion, so the changes were canceled although no user had acted.
 
 **Cause.** The replay does not tell a repair from a user's event.
 

@@ -1,6 +1,6 @@
 # A repair kept the promotions and redactions of a banned admin's accomplice
 
-**Found by** the core tester, in a three-way split whose side with the ban healed last. The last release did not have it.
+**Found by** independent testing of the core, in a three-way split whose side with the ban healed last. The last release did not have it.
 
 **Cause.** The repair copied the levels under another sender, so the replay no longer canceled them. The withdrawal covered only grants whose own sender was revoked, and
 the redaction rule read the copied levels in the lineage.

@@ -1,6 +1,6 @@
 # A repair made a banned admin's promotion permanent
 
-**Found by** the review tester, in a three-way split that healed in two steps.
+**Found by** independent testing of recent fixes, in a three-way split that healed in two steps.
 
 **Cause.** A repair restored the promotion, or copied it with the current power levels, under another sender. A ban that arrived later canceled only the original.
 

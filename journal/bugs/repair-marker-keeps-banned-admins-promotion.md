@@ -1,6 +1,6 @@
 # A promotion with a forged repair marker was never withdrawn
 
-**Found by** the core tester, with one extra property in an ordinary request.
+**Found by** independent testing of the core, with one extra property in an ordinary request.
 
 **Cause.** The index skipped every marked event, and any client could write the marker.
 

@@ -1,6 +1,6 @@
 # A repair promoted a user again who had stepped down
 
-**Found by** the core tester, after a restart on a healed network.
+**Found by** independent testing of the core, after a restart on a healed network.
 
 **Cause.** An overwritten grant is restored at every pass unless a revocation lies outside its past. Self-demotions, changes of `users_default` and automatic seals are no
 revocations, so the grant stayed due. A grant under a canceled promotion likewise became due once its sender was promoted.

@@ -1,6 +1,6 @@
 # A repair of a later demotion writes a ban that an earlier heal canceled
 
-Found by the core tester. A concurrent promotion canceled a ban. In a later split the promotion was undone by a demotion that lost its key, and the repair of that demotion made the moderator's server write the old ban again.
+Found by independent testing of the core. A concurrent promotion canceled a ban. In a later split the promotion was undone by a demotion that lost its key, and the repair of that demotion made the moderator's server write the old ban again.
 
 **Cause.** The lapse rule ignored every repair, because a repair is no user's decision. But this one repeated the decision of a user who had seen the ban lost.
 

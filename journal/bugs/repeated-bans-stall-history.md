@@ -1,6 +1,6 @@
 # Repeated large bans made each concurrent redaction cost almost a second
 
-**Found by** the core tester, with 500 bans of 50 KB and 100 redactions. The last release did not have it.
+**Found by** independent testing of the core, with 500 bans of 50 KB and 100 redactions. The last release did not have it.
 
 **Cause.** Each evaluation of a redaction parsed the content of every concurrent ban in search of the repair marker.
 

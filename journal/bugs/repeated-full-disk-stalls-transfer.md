@@ -1,6 +1,6 @@
 # Repeated short periods of full disk stall a healthy server's catch-up
 
-The tester of the link and seal fixes found it.
+Found by independent testing of the link and seal fixes.
 
 1. `south` is cut off from `north`, whose site has four servers. `north` writes 600 messages of 30 KB.
 2. The link returns with 400 kB/s and a round trip of 300 ms. One copy takes 34 s.

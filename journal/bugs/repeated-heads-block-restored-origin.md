@@ -1,6 +1,6 @@
 # A repeated head blocked all erasure on a restored origin
 
-Found by a tester who reviewed the fixes. A banned origin was restored from a backup. Its import reported a missing event, and it signed no proof.
+Found by an independent review of the fixes. A banned origin was restored from a backup. Its import reported a missing event, and it signed no proof.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # The replacement of canceled power levels had lost its key
 
-Found by the tester of the ranked replay. After a heal in two steps, a ban canceled an unrelated edit of the power levels, and with it a moderator's topic and invite that depended on nothing in that edit.
+Found by independent testing of the ranked replay. After a heal in two steps, a ban canceled an unrelated edit of the power levels, and with it a moderator's topic and invite that depended on nothing in that edit.
 
 **Cause.** Events that cite canceled power levels read a replacement. Of two branches, that took the one with the later *last* edit, whereas the key goes to the one with the better *first* edit. So the events were authorized against levels that had lost.
 

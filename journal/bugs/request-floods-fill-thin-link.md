@@ -1,6 +1,6 @@
 # Request floods filled a thin link
 
-Found by a sweep of generated networks (20605), and confirmed on real servers by the heal tester: 43 servers on 0.52 Mbit/s healed in 88.1 s.
+Found by a sweep of generated networks (20605), and confirmed on real servers by independent testing of heals: 43 servers on 0.52 Mbit/s healed in 88.1 s.
 
 **Causes.** The bytes on the link, by sender, showed three.
 

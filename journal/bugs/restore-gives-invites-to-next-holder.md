@@ -1,6 +1,6 @@
 # A restore gave an earlier holder's invites to the next holder
 
-Found by the reviewer of the restore fixes, on real servers. The account was reactivated on an empty disk, and the backup had pending invites to private rooms.
+Found by an independent review of the restore fixes, on real servers. The account was reactivated on an empty disk, and the backup had pending invites to private rooms.
 
 - **Cause.** The restore copied the active account, whose record could not name events that its disk never held.
 - **Fix.** [Such an account cannot log in](restore-over-stale-data-revives-account.md), and the restore tells the operator to repeat the deactivation if the holder has changed.

@@ -1,6 +1,6 @@
 # A server that was restored in a split never got some rooms back
 
-- **Found by** the tester of the operator's tools.
+- **Found by** independent testing of the operator's tools.
 - **How it showed.** A restore while one link was down and another up. Rooms newer than the backup, which one side had left, gave 403 for good, and the status said that the recovery had finished.
 - **Cause.** The sweep dropped a peer after one failed dial, and any one list ended the recovery. The holder had no reason to dial.
 - **Fix.** `UncomparedPeers` stores which servers have been compared since the loss: their list has ended, their tags are back, and all listed events are held.

@@ -1,6 +1,6 @@
 # A restore in a split removed a reactivated user from a room that they had joined again
 
-- **Found by** the second operator tester.
+- **Found by** independent testing of the operator's tools.
 - **How it showed.** The server wrote a leave on the backup's branch, which won over the later join.
 - **Cause.** Nothing in a join said which holder of the account wrote it. A count, a timestamp and a mark from the restore each guessed that for one case.
 - **Fix.** One rule, since [withdrawn](../permanent-user-ids.md), replaces them: a join is ended unless it lists the ID of the account's last deactivation. Invites cannot list it, so the account records the ended ones.

@@ -1,6 +1,6 @@
 # A restore set the key and the configuration aside
 
-- **Found by** the operator tester.
+- **Found by** independent testing of the operator's tools.
 - **How it showed.** With `data_directory = "."` the server could not start after a restore.
 - **Cause.** The whole directory is renamed. Symbolic links were also resolved only in part.
 - **Fix.** The restore refuses, and names the file to move. `backup` and `restore` resolve links, including those without a target.

@@ -1,6 +1,6 @@
 # A restore over older data reactivated a deactivated user, or removed an active one from all rooms
 
-Found by the reviewer of the restore fixes, on real servers, after a failover and the move back.
+Found by an independent review of the restore fixes, on real servers, after a failover and the move back.
 
 - **Cause.** The restore took each record of diverged data whose last deactivation ID the backup lacked as the later one. Diverged data can as well be older.
 - **Fix.** `Deactivations.mergeDiverged` is the one rule for two records. The account stays active only if the backup has every ID, and never gets a password of diverged data.

@@ -1,6 +1,6 @@
 # A restore made an active user leave their rooms
 
-Found by the reviewer of the deactivation IDs, on real servers. After a start on an empty disk and a later restore, a once reactivated user left every room that they had joined or updated meanwhile.
+Found by an independent review of the deactivation IDs, on real servers. After a start on an empty disk and a later restore, a once reactivated user left every room that they had joined or updated meanwhile.
 
 - Cause: the account on the empty disk had no deactivation IDs, so its joins listed none, and the backup's account took them for an earlier holder's.
 - Fix: a restore over data that does not continue the backup records that data's current joins in the account (`kept_event_ids`), if the user is active in both. The next deactivation clears the list.

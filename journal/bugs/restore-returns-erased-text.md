@@ -1,6 +1,6 @@
 # A restore returned text that a departed origin had erased
 
-Found by the tester of the leads. The backup preceded the author's leave and the redaction. A removed server may read neither the redaction nor the erasure event, so the text stayed, and `weft erase` did not list it.
+Found by independent testing of earlier suspicions. The backup preceded the author's leave and the redaction. A removed server may read neither the redaction nor the erasure event, so the text stayed, and `weft erase` did not list it.
 
 After a data loss a server now asks the last members of each room that it has left for the proofs of its own events (`ProofRecovery`). A stored mark lasts until the top-level servers have answered.
 Copying erasures from the replaced data directory was rejected, because a restore usually follows the loss of that directory.

@@ -1,6 +1,6 @@
 # A restore brought back a file that was erased before the backup
 
-Found by the operator tester, who restored an older backup by mistake, and then the newest.
+Found by independent testing of the operator's tools, which restored an older backup by mistake, and then the newest.
 
 - **Cause.** A restore took each upload that only the replaced data had for one that followed the backup. The backup's erasure was complete, so nothing deleted the file again.
 - **Fix.** `ErasedFiles` finds the uploads that the replaced data cites only by events that the backup holds as erased, and the restore omits them.

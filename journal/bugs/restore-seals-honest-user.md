@@ -1,5 +1,5 @@
 # Two restores got an honest user sealed
 
-Found by the tester of the leads. A restore to before a kick led to a seal although both offers were confirmed, and that seal hid the messages that followed a second restore.
+Found by independent testing of earlier suspicions. A restore to before a kick led to a seal although both offers were confirmed, and that seal hid the messages that followed a second restore.
 
 The cause, the fix and its cost are in [slow-link-seals-honest-user.md](slow-link-seals-honest-user.md). The test is `HonestSealFaultTest.repeatedRestoresToBeforeAKickVoidNothing`.

@@ -1,6 +1,6 @@
 # A restored origin erased for a moderator whom it had demoted
 
-Found by the tester who reviewed the erasure fixes. After a restore in a split, the origin reached only the moderator's stale server, and erased.
+Found by an independent review of the erasure fixes. After a restore in a split, the origin reached only the moderator's stale server, and erased.
 A room counted as recovered once any one member had confirmed it, although the server that held the lost demotion was still uncompared.
 
 [`ConfirmationGate`](slow-link-erases-before-demotion.md) now waits while any server may return lost events, also after a merely suspected loss. Waiting only for the stored members

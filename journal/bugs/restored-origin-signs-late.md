@@ -1,6 +1,6 @@
 # A restored origin that had left signed minutes after its recovery
 
-A reviewer's lead. After a run of membership churn with splits and a restore, five texts of the restored server were still stored 130 s after the heal.
+Suspected in an independent review. After a run of membership churn with splits and a restore, five texts of the restored server were still stored 130 s after the heal.
 In a repetition on real servers, the recovery ended 93 s after the heal, and all five were erased between 245 and 261 s.
 
 **Cause.** A recovering origin answers a request as unsettled, and the requester doubles its delay: it asks after 62, 126 and 254 s. The origin offered its tips only at the first request

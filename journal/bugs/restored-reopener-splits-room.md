@@ -1,6 +1,6 @@
 # A restored server cannot prove its reopening join
 
-Found by the tester of the operator's tools. A server reopened an empty room, was restored, and got its join back from a member. The room's last server never
+Found by independent testing of the operator's tools. A server reopened an empty room, was restored, and got its join back from a member. The room's last server never
 received that join, and admitted a later invitee into a separate history.
 
 **Cause.** A pack keeps the last signature of each chain. The last server may read only the join and its past, so the later signature was of no use.

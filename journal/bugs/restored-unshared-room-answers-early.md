@@ -1,6 +1,6 @@
 # A restored server did not wait for a room that its backup did not share
 
-- **Found by** the tester who checked a record of requests.
+- **Found by** the record check.
 - **How it showed.** 403, 404, a short member list and a duplicate message, before the first list arrived.
 - **Cause.** The members on the old disk decided which rooms wait.
 - **Fix.** After a loss every held room waits for the peers that are connecting or answering (`RoomRecovery.awaitsOtherHolder`).

@@ -1,6 +1,6 @@
 # A retry after a lost response makes a second room or fails
 
-Found by the web tester. When the link dropped after Create or a password change had reached the server, the retry gave two rooms, "another room has this address", or "the current password is wrong".
+Found by independent testing of the web client. When the link dropped after Create or a password change had reached the server, the retry gave two rooms, "another room has this address", or "the current password is wrong".
 
 Neither request was idempotent. `/createRoom` now takes `org.dunmore.weft.transaction_id`, and the page keeps it for a retry with the same options. A search by the page alone would miss the requests that
 a browser repeats by itself. After a refused password change, the page tries the new password as the current one.

@@ -1,6 +1,6 @@
 # Peers that returned lost events got an honest user a final seal
 
-Found by the reviewer of the seal changes. A kicked user's server was restored, and six peers each returned five more of its lost messages. The fifth return caused a final seal.
+Found by an independent review of the seal changes. A kicked user's server was restored, and six peers each returned five more of its lost messages. The fifth return caused a final seal.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A departed origin never signed after the room's owner had returned
 
-**Found by** the core tester, as a lead from random churn. The owner left, the origin left, and the owner rejoined and redacted the origin's text. It stayed on every server.
+**Found by** independent testing of the core, as a lead from random churn. The owner left, the origin left, and the owner rejoined and redacted the origin's text. It stayed on every server.
 
 **Cause.** The origin trusts the top-level servers of its own last state. Only those of the current state sent requests, and the two sets were disjoint.
 

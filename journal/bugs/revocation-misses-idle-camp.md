@@ -1,6 +1,6 @@
 # A revocation misses an idle camp
 
-Found by the heal tester. Three servers shared a room only with each other. After two minutes they closed their unused connections to the seed, and a key that was then revoked
+Found by independent testing of heals. Three servers shared a room only with each other. After two minutes they closed their unused connections to the seed, and a key that was then revoked
 on the seed still connected to them and joined their room.
 
 **Cause.** Directory records travel only over open connections, and nothing kept the graph of connections connected. Random runs end within minutes, and nearly all their servers share a room.

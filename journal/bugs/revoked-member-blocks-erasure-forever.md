@@ -1,6 +1,6 @@
 # One room with a closed server kept a recovery from ending
 
-Found by the tester of the recovery fixes. Erased files then stayed in all rooms.
+Found by independent testing of the recovery fixes. Erased files then stayed in all rooms.
 
 **Cause.** The revocation and the timeout of 7 days applied to uncompared servers, but not to uncompared rooms.
 

@@ -1,6 +1,6 @@
 # After a restore, matrix-js-sdk listed a room from which its user was banned
 
-Found by the tester of the sync fixes. The restored server sent the old join, and the ban then returned.
+Found by independent testing of the sync fixes. The restored server sent the old join, and the ban then returned.
 
 **Cause.** The ban was only in the timeline, where the library ignores a known event. The leave section has no next response to repeat it.
 

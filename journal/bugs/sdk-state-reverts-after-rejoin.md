@@ -1,6 +1,6 @@
 # After a rejoin, matrix-js-sdk went back to an earlier room state
 
-Found by the clients tester, with a topic change shortly before a leave and a rejoin.
+Found by independent testing of the clients, with a topic change shortly before a leave and a rejoin.
 
 **Cause.** The window of a rejoin held events that the client knew, and `state` had the events that they replaced. The library applied that state and dropped the known events.
 

@@ -1,6 +1,6 @@
 # After a restore, matrix-js-sdk kept the backup's room state
 
-Found by the clients tester. The client showed an old topic, and a banned user as joined, after the servers had converged.
+Found by independent testing of the clients. The client showed an old topic, and a banned user as joined, after the servers had converged.
 
 **Cause.** The restored server sent its old state. The lost events then returned only in the timeline, where the library drops an event whose ID it holds.
 

@@ -1,6 +1,6 @@
 # The search for automatic seals blocked the event loop for a minute
 
-Found by the reviewer of the seal changes. After a heal of 200 large power levels events with 2,000 events of different types, a send in another room took 60 s.
+Found by an independent review of the seal changes. After a heal of 200 large power levels events with 2,000 events of different types, a send in another room took 60 s.
 
 **Cause.** `Evasions` read two level tables of every concurrent power levels event for each sender and type, and only then asked whether that event was a local user's and overridden.
 A poll was limited in events, not in work. No test combined many tables with many searches.

@@ -1,6 +1,6 @@
 # Honest searches and trials filled a thin link
 
-Found by a sweep of generated networks (20655), and confirmed on real servers by the heal tester: 104 honest servers on 0.65 Mbit/s healed in 75.7 s, for a floor of 24 s.
+Found by a sweep of generated networks (20655), and confirmed on real servers by independent testing of heals: 104 honest servers on 0.65 Mbit/s healed in 75.7 s, for a floor of 24 s.
 [../trials-under-attack.md](../trials-under-attack.md) blamed the trials. A trace of each dial and stream showed that the link was full before the first of them.
 
 ## Causes and fixes

@@ -1,6 +1,6 @@
 # A slow disk strands a confirmed message
 
-Found by the heal tester. After a disk stall of 15 s, confirmed messages whose only path was a lazy link never left their server.
+Found by independent testing of heals. After a disk stall of 15 s, confirmed messages whose only path was a lazy link never left their server.
 
 **Cause.** The server announced events that it could not send before their sync. Its neighbor suspended it for withholding and forgot the announcement, which a silent room never repeats.
 Random runs have no sync above 450 ms, and `HonestSourceTest` even used the early announcement as its fixture.

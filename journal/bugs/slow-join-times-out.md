@@ -1,6 +1,6 @@
 # A join over 32 kbit/s failed while its source was sending
 
-Found by a tester of the fixes; a regression of [the timeout for silent sources](silent-join-source-holds-join.md). The join got 502 "no server is reachable" after 105 s, in the middle of a pack that a relay cannot divide.
+Found by independent testing of the fixes; a regression of [the timeout for silent sources](silent-join-source-holds-join.md). The join got 502 "no server is reachable" after 105 s, in the middle of a pack that a relay cannot divide.
 
 **Cause.** Received bytes extended the timeout only by their time at 256 kbit/s. Each doubling of the source's own timeout also discarded the partial pack, although there was no other server to try.
 

@@ -1,6 +1,6 @@
 # An origin erased in the middle of a transfer that ended with the demotion
 
-Found by the tester who reviewed the erasure fixes. On a link of 256 kbit/s an origin received a demoted moderator's redactions, and the demotion 45 s later.
+Found by an independent review of the erasure fixes. On a link of 256 kbit/s an origin received a demoted moderator's redactions, and the demotion 45 s later.
 It erased the messages after about 22 s, for all servers.
 
 ## Cause

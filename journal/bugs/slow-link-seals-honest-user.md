@@ -1,6 +1,6 @@
 # A backlog on a slow link got its honest author sealed
 
-Found by the tester of the leads. After a kick in a split and a heal over 64 kbit/s, an automatic seal hid 790 of 3,200 confirmed messages. A pause, a low disk and
+Found by independent testing of earlier suspicions. After a kick in a split and a heal over 64 kbit/s, an automatic seal hid 790 of 3,200 confirmed messages. A pause, a low disk and
 a restore did the same.
 
 ## Cause

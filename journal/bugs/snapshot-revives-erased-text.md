@@ -1,6 +1,6 @@
 # A departed server on an older copy of its disk served an erased text again
 
-Found by the reviewer of the erasure notices. The server had left the room, erased a text on a notice, and then started on an earlier copy of its data directory.
+Found by an independent review of the erasure notices. The server had left the room, erased a text on a notice, and then started on an earlier copy of its data directory.
 
 **Cause.** It asked for its proofs and notices again only after a known loss. A copied directory is a suspected loss, and no own event was missing.
 

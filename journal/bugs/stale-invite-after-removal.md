@@ -1,6 +1,6 @@
 # An ended invite returns when the user is removed
 
-Found by the merge tester, and after a restore by the record tester. A banned user's `/sync` listed an invite that had lost to their join, or that a backup still held.
+Found by independent testing of merges, and after a restore by the record check. A banned user's `/sync` listed an invite that had lost to their join, or that a backup still held.
 
 **Cause.** The inbox hid an invite only while the server followed the room. The inviter withdrew nothing once the user was joined.
 

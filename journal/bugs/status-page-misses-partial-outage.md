@@ -1,6 +1,6 @@
 # The status page misses an outage in one of two rooms
 
-Found by the web tester. Two servers were cut off from each other. They shared a direct chat, and a room with a third server. The summary said in green that none is known to be unreachable.
+Found by independent testing of the web client. Two servers were cut off from each other. They shared a direct chat, and a room with a third server. The summary said in green that none is known to be unreachable.
 
 `Reachability` let contact in any room cancel an outage in another, but events travel only among a room's members. A server without a connection is now unreachable if any shared room says so.
 

@@ -1,12 +1,12 @@
 # A heal in two steps omitted a ban that was live again
 
-Found by the tester of the ranked replay; version 12 loses the ban too. One heal canceled a moderator's ban by a demotion, and the next canceled that demotion. The ban stayed out of the state
+Found by independent testing of the ranked replay; version 12 loses the ban too. One heal canceled a moderator's ban by a demotion, and the next canceled that demotion. The ban stayed out of the state
 until some later merge had inputs that differed in its key.
 
 **Cause.** Both inputs of the second heal mapped the key to the old join, and such a key kept its event.
 
 **Fix.** A key is fixed only if the inputs also agree on which of its events are canceled. `StateStore.findUnconflictedEvent` has the same condition, because it decides a message's verdict without a resolution.
-The tester's fuzzer showed a second cause: a replacement could be an event that had lost, or was canceled, before the canceled auth event was written. An old fork that brought it into the region then canceled a join. Replacements now skip those.
+An independent fuzzer showed a second cause: a replacement could be an event that had lost, or was canceled, before the canceled auth event was written. An old fork that brought it into the region then canceled a join. Replacements now skip those.
 
 **Tried.** Seeds on which a banned user's forks change the state, of 100,000, and on which a harmless fork does, of 60,000:
 

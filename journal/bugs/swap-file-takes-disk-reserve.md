@@ -1,6 +1,6 @@
 # The swap file took the disk reserve
 
-Found by a tester who reviewed the [paged state](state-events-exhaust-heap.md). A start with 30 MiB free filled the disk. A login then failed its write, and every reload failed, so reads got 503.
+Found by an independent review of the [paged state](state-events-exhaust-heap.md). A start with 30 MiB free filled the disk. A login then failed its write, and every reload failed, so reads got 503.
 
 - Cause: `TemporarySwapFile` wrote until the disk was full.
 - Fix: it writes a new slot only while 96 MiB stay free, the level at which a server accepts messages again. That covers starts, reads, restores and `weft verify`.

@@ -1,6 +1,6 @@
 # `/sync` gave a banned user what followed the ban
 
-Found by the merge tester. Both sides of a split banned one user. After the heal, a sync from an old token had all that this side wrote after its ban.
+Found by independent testing of merges. Both sides of a split banned one user. After the heal, a sync from an old token had all that this side wrote after its ban.
 
 **Cause.** Pages served every position up to the departure, "as a client without lag would have received it". The late ban won in resolution, and its position is the end of the split.
 `VisibilityPropertyTest` has one server, and `ConvergenceTest` never asked what a removed user had been sent.

@@ -1,6 +1,6 @@
 # A filtered window blocked the event loop for 12 to 15 s
 
-Found by the clients tester, with 8,192 events of 63,000 bytes and an initial `/sync` whose filter omits them.
+Found by independent testing of the clients, with 8,192 events of 63,000 bytes and an initial `/sync` whose filter omits them.
 
 **Cause.** A window is read in one task, and only the events that the filter accepted counted toward its size. The tests of limits used small events.
 

@@ -1,6 +1,6 @@
 # Editing or removing an own thread reply marked the main timeline as read
 
-Found by the clients tester. The count fell from 5 to 0.
+Found by independent testing of the clients. The count fell from 5 to 0.
 
 **Cause.** An edit, and a redacted reply, counted as the user's message in the main timeline.
 

@@ -1,6 +1,6 @@
 # A throttled peer blocks sends
 
-Found by the core tester. Sends waited 10 to 40 s for a pack that needed under a second.
+Found by independent testing of the core. Sends waited 10 to 40 s for a pack that needed under a second.
 
 **Cause.** A pack holds its room from its first authorization slice. Further slices ran only in its peer's turn, which a throttle suspends.
 

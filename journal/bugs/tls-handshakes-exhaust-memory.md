@@ -1,6 +1,6 @@
 # Unfinished TLS handshakes took over 600 MiB
 
-Found by the clients tester, with 16,000 connections that each sent most of a ClientHello of 32 kB.
+Found by independent testing of the clients, with 16,000 connections that each sent most of a ClientHello of 32 kB.
 
 **Cause.** Only the incomplete record counted toward the request pool. The JDK's engine consumes complete records, and retains the fragments of a handshake message.
 

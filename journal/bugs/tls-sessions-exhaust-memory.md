@@ -1,6 +1,6 @@
 # TLS sessions retained 30 KB each
 
-Found by the tester of the overload fixes. 9,000 closed connections with long server names left 416 MiB resident.
+Found by independent testing of the overload fixes. 9,000 closed connections with long server names left 416 MiB resident.
 
 **Cause.** The JDK caches 20,480 sessions, and a session keeps what its client sent. The charge for a handshake ended with the first request.
 

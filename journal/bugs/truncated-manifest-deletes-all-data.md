@@ -1,6 +1,6 @@
 # A truncated MANIFEST made the next start delete all tables
 
-- **Found by** the storage tester.
+- **Found by** independent testing of storage.
 - **How it showed.** `weft verify` reported 0 events, and the start deleted the tables without an error.
 - **Cause.** A cut record looks like an interrupted write. The intact log still reached `CONFIRMED`, so nothing noticed the hole before it. The tests flipped bytes of the manifest but never cut it.
 - **Fix.** Before each opening, `ManifestCheck` opens the manifest alone. It refuses if a listed table is missing, or if an unlisted table exists and the log does not continue the manifest's sequence numbers. A new room no longer takes the number of rows that such a start left behind.

@@ -1,6 +1,6 @@
 # Requests for offline files loaded a metered member's link
 
-**Found by** the tester of the path search. Repeated requests for 30 files of an offline server cost a metered member without a reader 14 kbit/s.
+**Found by** independent testing of the path search. Repeated requests for 30 files of an offline server cost a metered member without a reader 14 kbit/s.
 
 **Cause.** Each user request ended the backoff of the path search, which queried metered peers like any other.
 

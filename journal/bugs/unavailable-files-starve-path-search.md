@@ -1,6 +1,6 @@
 # Requests for offline files took all path searches
 
-**Found by** the tester of the path search. While clients requested 120 files of an offline server, a file that had a path never arrived.
+**Found by** independent testing of the path search. While clients requested 120 files of an offline server, a file that had a path never arrived.
 
 **Cause.** The oldest fetches took every token of the server's rate limit.
 

@@ -1,6 +1,6 @@
 # After an unban, a withdrawn invite dropped the room and its draft
 
-**Found by** a tester who reviewed the fix for [kick notices](kick-notice-lost-at-reload.md). A closed page missed an unban, an invite and its withdrawal, and then no longer listed the room.
+**Found by** an independent review of the fix for [kick notices](kick-notice-lost-at-reload.md). A closed page missed an unban, an invite and its withdrawal, and then no longer listed the room.
 
 **Cause.** The page put its previous member event back in place of the withdrawal only if that was a `leave`.
 

@@ -1,6 +1,6 @@
 # An unbanned user cannot rejoin
 
-Found by the merge tester. A join that first named a departed server got 403 "banned" on every retry, although a member was named too.
+Found by independent testing of merges. A join that first named a departed server got 403 "banned" on every retry, although a member was named too.
 
 The departed server's "caught up" ended the search, and the local copy ended with the ban. The search now goes on to the members.
 

@@ -1,6 +1,6 @@
 # A photo that the browser cannot decode keeps its location
 
-Found by the web tester. A HEIC photo was sent as the original, with its GPS data.
+Found by independent testing of the web client. A HEIC photo was sent as the original, with its GPS data.
 
 The page removes metadata by drawing the photo again, and sent what it could not decode as a plain file. It now refuses such a photo and says why. It recognizes a photo by its extension too,
 because a browser may give HEIC no type, and it includes TIFF, JPEG XL and raw camera files.

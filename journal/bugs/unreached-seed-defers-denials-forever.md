@@ -1,6 +1,6 @@
 # A new server with only bundles answered 503 for every denial
 
-Found by the tester of the recovery fixes. It also kept erased files.
+Found by independent testing of the recovery fixes. It also kept erased files.
 
 **Cause.** An empty disk waits for a list from a seed. A bundle counted only if it repeated a loss ID, and a new server has none.
 

@@ -1,6 +1,6 @@
 # Any complete bundle makes a wiped server deny its lost rooms
 
-Found by the tester of the operator's tools. After a bundle of a server that shared no room, a wiped server answered 403 instead of 503.
+Found by independent testing of the operator's tools. After a bundle of a server that shared no room, a wiped server answered 403 instead of 503.
 
 **Cause.** On a link, a peer says how long it has known the server. Nothing in a bundle took that role.
 

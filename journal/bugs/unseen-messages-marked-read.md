@@ -1,6 +1,6 @@
 # Unseen messages are marked as read
 
-Found by the web tester. A message that was queued offline marked as read the 3,000 that had arrived meanwhile. So did 20 removed messages ahead of 1,000 unread ones.
+Found by independent testing of the web client. A message that was queued offline marked as read the 3,000 that had arrived meanwhile. So did 20 removed messages ahead of 1,000 unread ones.
 
 The server counts everything before a user's message as read. The page's messages now have `org.dunmore.weft.keeps_unread`, which turns that off, and the page sends a receipt for what it had when the user
 wrote. Every message has the property: setting it only on a retry would change the body, by which a restored server recognizes a transaction.

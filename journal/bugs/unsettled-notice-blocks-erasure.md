@@ -1,6 +1,6 @@
 # One unsettled notice blocked all later erasures on a departed server
 
-**Found by** the core tester. A server imported a truncated bundle and left. It answered the notice for an event that it lacked as unsettled for 7 days, and got no other notice meanwhile. It also signed no proof for its own users' texts.
+**Found by** independent testing of the core. A server imported a truncated bundle and left. It answered the notice for an event that it lacked as unsettled for 7 days, and got no other notice meanwhile. It also signed no proof for its own users' texts.
 
 **Cause.** A sender waited for one erasure event's settled answers before the next, and 32 unsettled notices filled the window that all rooms share. The bundle's heads stayed missing, because a departed server may not read them.
 

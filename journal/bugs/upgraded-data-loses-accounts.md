@@ -1,6 +1,6 @@
 # Restoring the backup from before an upgrade undid later changes of access
 
-Found by the reviewer of the deactivation IDs, on real servers. Later accounts were deleted, and reset passwords and revoked tokens worked again.
+Found by an independent review of the deactivation IDs, on real servers. Later accounts were deleted, and reset passwords and revoked tokens worked again.
 
 - Cause: `Accounts.hasCurrentCredentials` took a reactivated account, a new password or a deleted registration token as a sign of older data.
 - Fix: deactivation IDs and the new field `password_format` show a change by format 6, which follows any format 5 backup. A missing registration token counts as deleted.

@@ -1,6 +1,6 @@
 # Errors and offers of the page name the wrong cause
 
-Found by the web tester. Each came from a general text, or from a rule that the page had copied incompletely.
+Found by independent testing of the web client. Each came from a general text, or from a rule that the page had copied incompletely.
 
 | Case | Was | Is |
 |---|---|---|

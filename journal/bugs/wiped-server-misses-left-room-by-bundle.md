@@ -1,6 +1,6 @@
 # A wiped server with only bundles did not get back the rooms that it had left
 
-Found by the tester of the recovery fixes.
+Found by independent testing of the recovery fixes.
 
 **Cause.** Only a comparison over a link detected a loss, so its bundles never asked for those rooms.
 
