@@ -4,7 +4,7 @@ import java.util.List;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 
-/** A message about evicted history. Each request has one {@link Result}. docs/reference/disk-space.md defines them. */
+/** A message about evicted history. Each request has one {@link Result}. docs/spec/archive.md defines them. */
 public sealed interface ArchiveMessage {
     String FEATURE = "archive";
 

@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.SortedMap;
 import org.dunmore.weft.core.serverlog.RecordId;
 
-/** A message between the owner of a server log and a replica. Each request has one response. docs/reference/server-log.md defines them. */
+/** A message between the owner of a server log and a replica. Each request has one response. docs/spec/server-log.md defines them. */
 public sealed interface LogMessage {
     String FEATURE = "server-log";
 

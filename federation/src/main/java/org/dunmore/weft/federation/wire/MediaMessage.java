@@ -3,7 +3,7 @@ package org.dunmore.weft.federation.wire;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 
-/** A message of the optional feature {@link #FEATURE}. docs/reference/media.md defines each. */
+/** A message of the optional feature {@link #FEATURE}. docs/spec/files.md defines each. */
 public sealed interface MediaMessage {
     String FEATURE = "media";
 

@@ -2,7 +2,7 @@ package org.dunmore.weft.federation.wire;
 
 import java.util.List;
 
-/** The body of a {@link Message.ReadReceipts}. docs/reference/receipts.md defines each. */
+/** The body of a {@link Message.ReadReceipts}. docs/spec/receipts.md defines each. */
 public sealed interface ReceiptMessage {
     String FEATURE = "receipts";
 
