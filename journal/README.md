@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. Its figures and class names are those of its time. [The docs](../docs/README.md) describe the product as it is.
-[`bugs/`](bugs) has a short note for each bug that needed more than a test, named after its symptom. The open ones are in [the known issues](../docs/known-issues.md).
+[`bugs/`](bugs) has a short note for each bug that needed more than a test, named after its symptom. What a note calls open may be fixed since: [the known issues](../docs/known-issues.md) have the current list.
 
 ## Heals and dissemination
 
