@@ -14,7 +14,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [member-chains](member-chains.md): Converging when members reach each other only along a chain.
 - [fetch-scheduler](fetch-scheduler.md): One scheduler for fetches outside the tree, which tried all links at once. **Partly superseded** by [gap-ranges](gap-ranges.md).
 - [trials-under-attack](trials-under-attack.md): Limiting those trials on thin links beside hostile members. **Partly superseded** by [gap-ranges](gap-ranges.md).
-- [gap-ranges](gap-ranges.md): Dividing a gap among several sources in disjoint ranges.
+- [gap-ranges](gap-ranges.md): Dividing a gap among several sources in disjoint ranges. **Partly superseded** by [range-scheduling](range-scheduling.md).
+- [range-scheduling](range-scheduling.md): Keeping every link of a gap busy, and one copy for each site.
 - [flow-control](flow-control.md): Credit for each stream in place of TCP's flow control alone.
 - [live-messages-behind-a-gap](live-messages-behind-a-gap.md): Why a live message waits for the gap that it depends on.
 - [advance-bans](advance-bans.md): A ban stops its target before the backlog has arrived.
