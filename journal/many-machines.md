@@ -14,3 +14,4 @@ Nothing since `1b6777a5` had run on more than 48 real servers. On 32 cores, 150 
 | Does `federation-50` heal sooner if a near link is added only while the import waits? Two versions swap machines after each run | 16 with 8 cores |
 | Does `remote-federation` heal in 60 s? A simulation of it had not ended after 45 minutes | 50 with 8 cores, in five sites |
 | Does `headroom` converge at all, and lose nothing, if a tenth of its servers lose power in the heal? | 72 with 8 cores |
+| A seed ran out of heap in that set-up. Does a total limit on queued messages let `headroom` run, with and without the power loss? | 72 with 8 cores |

@@ -60,9 +60,6 @@ public final class Connection {
     /** Reading stops while this much waits for the CPU. The kernel's window, not this, covers the round trip. */
     public static final int MAX_QUEUED_BYTES = 1 << 20;
 
-    /** What the heap spends on a queued message beyond its frame. */
-    private static final int QUEUED_MESSAGE_OVERHEAD_BYTES = 128;
-
     /** What a connection needs from the node. */
     interface Owner {
         /** Handles {@code message} in the peer's turn, and returns the cost. */
@@ -78,6 +75,8 @@ public final class Connection {
         FairQueue getGapQueue();
 
         FairQueue getOutboundQueue();
+
+        int getConnectionCount();
 
         int getOwnSiteSize();
 
@@ -130,6 +129,7 @@ public final class Connection {
     private final Alarm writeAlarm;
     private final Alarm throttleAlarm;
     private final ArrayDeque<QueuedMessage> messages = new ArrayDeque<>();
+    private final ReceiveBacklog backlog = new ReceiveBacklog();
     private final LinkedHashSet<StreamWorker> inboundStreams = new LinkedHashSet<>();
     private final LinkedHashSet<StreamWorker> gapStreams = new LinkedHashSet<>();
     private final BatchInterval batchInterval;
@@ -138,10 +138,8 @@ public final class Connection {
     private long sentBytes;
     private long sentBytesWhenHeard;
     private boolean open = true;
-    private boolean reading = true;
     private long overheadAllowance;
     private final Set<String> assumedFeatures = new HashSet<>();
-    private int queuedBytes;
     private long lastPartialFrameMillis = Scheduler.DISTANT_PAST;
     private long busyEndMillis = Scheduler.DISTANT_PAST;
     private long reportedBusyEndMillis = Scheduler.DISTANT_PAST;
@@ -444,12 +442,14 @@ public final class Connection {
 
     /** Accounts for received bytes that wait for the CPU ({@code bytes} > 0) or were consumed ({@code bytes} < 0). */
     public void addQueuedBytes(int bytes) {
-        queuedBytes += bytes + Integer.signum(bytes) * QUEUED_MESSAGE_OVERHEAD_BYTES;
-        boolean shouldRead = queuedBytes < (reading ? MAX_QUEUED_BYTES : MAX_QUEUED_BYTES / 2);
-        if (open && shouldRead != reading) {
-            reading = shouldRead;
-            scheduler.emitEffect(new Effect.SetReading(id, reading));
-            liveness.setReading(reading);
+        backlog.addStreamBytes(bytes);
+        updateReading();
+    }
+
+    private void updateReading() {
+        if (open && backlog.updateReading(owner.getConnectionCount())) {
+            scheduler.emitEffect(new Effect.SetReading(id, backlog.isReading()));
+            liveness.setReading(backlog.isReading());
         }
     }
 
@@ -539,7 +539,8 @@ public final class Connection {
 
     void enqueueMessage(Message message, int frameBytes) {
         messages.add(new QueuedMessage(message, frameBytes));
-        addQueuedBytes(frameBytes);
+        backlog.addMessageBytes(frameBytes);
+        updateReading();
         activateInbound();
     }
 
@@ -717,7 +718,8 @@ public final class Connection {
                 return runNextStream(inboundStreams);
             }
             QueuedMessage queued = messages.remove();
-            addQueuedBytes(-queued.bytes);
+            backlog.addMessageBytes(-queued.bytes);
+            updateReading();
             return owner.handleMessage(Connection.this, queued.message);
         }
 

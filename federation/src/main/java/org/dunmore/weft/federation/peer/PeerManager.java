@@ -456,6 +456,11 @@ public final class PeerManager {
 
     private final class ConnectionOwner implements Connection.Owner {
         @Override
+        public int getConnectionCount() {
+            return connections.size();
+        }
+
+        @Override
         public long handleMessage(Connection connection, Message message) {
             return PeerManager.this.handleMessage(connection, message);
         }
