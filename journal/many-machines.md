@@ -15,3 +15,47 @@ Nothing since `1b6777a5` had run on more than 48 real servers. On 32 cores, 150 
 | Does `remote-federation` heal in 60 s? A simulation of it had not ended after 45 minutes | 50 with 8 cores, in five sites |
 | Does `headroom` converge at all, and lose nothing, if a tenth of its servers lose power in the heal? | 72 with 8 cores |
 | A seed ran out of heap in that set-up. Does a total limit on queued messages let `headroom` run, with and without the power loss? | 72 with 8 cores |
+
+Machines are virtual, with eight AMD EPYC threads. Hypervisors withheld 11 to 56% of the worst machine's time during a heal, so equal runs differ by a factor of two.
+[performance.md](../docs/performance.md) has the figures.
+
+## What broke
+
+| Where | Symptom | Cause | Change, and its gain by itself |
+|---|---|---|---|
+| 400 servers on 32 threads | The joins had not ended after 200 s | `IndirectPresence` looked up 16 distances of each absent member in each neighbor's report, once for each neighbor. About half of the samples | `DistanceVector` reads each report once. 2.8% of the samples with 200 servers on 16 threads. **A join there still times out** |
+| 50 to 400 servers in eight sites | 1.9 to 3.5 times the permitted bytes | A round trip of 5 ms counts as a WAN. The first server of a site added up to seven sources while its CPU limited the import | A near link is added only after the import has waited for two periods: [below](#ranges-on-fast-links) |
+| 1,000 servers start at once | A seed ran out of its 512 MiB heap, and a second attempt reached 512 MiB resident in 10 s | Each of 708 connections could queue 1 MiB. The heap held 110,000 messages of directory records | All connections share 32 MiB for messages other than packs |
+| The runner | Hours of retries if servers refuse each other | Each of a server's hundreds of joins retried for 90 s | The first failure ends the set-up |
+
+The seed probably causes those messages itself. It answers each stale digest in its queue with a summary, and each peer then sends all that the seed lacked. The limit bounds the memory, not those copies.
+
+## Ranges on fast links
+
+`federation-50` with debug logs, fills of 10,000 events a second and waits of 6 s. Both versions ran at once, and swapped machines after each run.
+
+| Version | Links added | Share of permitted bytes | Heal, s | Steal, % |
+|---|---|---|---|---|
+| `1e153857` | 52, 40, 61, 33 | 3.0, 3.4, 2.1, 4.9 | 12.3, 20.5, 11.9, 20.8 | 48, 36, 50, 42 |
+| With the rule | 1, 11, 18, 14 | 1.1, 1.6, 1.8, 2.8 | 8.9, 12.7, 21.6, 16.2 | 11, 50, 30, 53 |
+
+The bytes fell in each pair. **No gain in time is shown.** A server behind a starved relay still adds links, because its import does wait.
+
+| Option | Verdict |
+|---|---|
+| No further link below a round trip of 20 ms | Not built: a short radio link can be thin |
+| None above a rate of 1 MB/s | Not built: a starved server imports less, and a wide link could still help |
+| Only while the import waits, at any round trip | Not built: a satellite link needs seconds of slow start, so it must be added early |
+| Only while the import waits, below 20 ms (**chosen**) | In `SeveralLinksTest`, 45 range requests become none on wide links, and thin ones still share the gap |
+
+**A wrong guess:** that site labels cause the copies. The same scenario without labels took 24.4 s and 5.3 times its bytes, against 21.6 s and 1.8 with them, both under a profiler.
+Its servers made 35 fetches for stalled or slow sources, and changed parents. That was not changed.
+
+## What remains
+
+- **One relay sets everybody's pace.** In the second `heal-150`, one edge crossed the cut, and all 150 servers finished between 8.7 and 9.7 s, with idle CPUs elsewhere.
+  One of its ends was probably on the machine with 37% steal. A relay passes on a pack only after its own import, and no rule goes around a source that needs under 30 s.
+- **The import exceeds the targets by itself.** The median server of `heal-150` uses 3.5 CPU-seconds in the heal, clients and live traffic included, for a target of 2.5 s on one thread.
+- **Joins on a twelfth of a thread** have no single cause: link updates take 27% of the samples, imports 10%, TLS handshakes, collections and the compiler 8% each.
+- **Replicas of the server log.** In the set-up of `federation`, servers logged 254 refusals for lack of space, the first ones by seeds.
+- A simulation of `remote-federation` needs over 17 GB and over an hour, so the simulator does not cover this size.
