@@ -86,4 +86,4 @@ That run also gave equal turns to all gaps above 8 kB. That alone changed neithe
 
 ## What remains
 
-In generated networks, three servers behind 60 to 90 kbit/s open 35 to 60 connections, half of them to other camps. Handshakes, dials, headers and acknowledgements then exceed the gap. Only fewer connections can change that.
+In generated networks, three servers behind 60 to 90 kbit/s open 35 to 60 connections, half of them to other camps. Handshakes, dials, headers and acknowledgements then exceed the gap. Only fewer connections can change that. [camp-uplinks.md](camp-uplinks.md) continues this.
