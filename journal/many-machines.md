@@ -25,7 +25,7 @@ Machines are virtual, with eight AMD EPYC threads. Hypervisors withheld 11 to 56
 |---|---|---|---|
 | 400 servers on 32 threads | The joins had not ended after 200 s | `IndirectPresence` looked up 16 distances of each absent member in each neighbor's report, once for each neighbor. About half of the samples | `DistanceVector` reads each report once. 2.8% of the samples with 200 servers on 16 threads. **A join there still times out** |
 | 50 to 400 servers in eight sites | 1.9 to 3.5 times the permitted bytes | A round trip of 5 ms counts as a WAN. The first server of a site added up to seven sources while its CPU limited the import | A near link is added only after the import has waited for two periods: [below](#ranges-on-fast-links) |
-| 1,000 servers start at once | A seed ran out of its 512 MiB heap, and a second attempt reached 512 MiB resident in 10 s | Each of 708 connections could queue 1 MiB. The heap held 110,000 messages of directory records | All connections share 32 MiB for messages other than packs |
+| 1,000 servers start at once | A seed ran out of its 512 MiB heap, and a second attempt reached 512 MiB resident in 10 s | Each of 708 connections could queue 1 MiB. The heap held 110,000 messages of directory records | All connections share 32 MiB for messages other than packs. That seed then peaked at 309 MiB, in one run. **The set-up still fails**: it throttled 145 honest peers, and a join through another seed got no response in 120 s |
 | The runner | Hours of retries if servers refuse each other | Each of a server's hundreds of joins retried for 90 s | The first failure ends the set-up |
 
 The seed probably causes those messages itself. It answers each stale digest in its queue with a summary, and each peer then sends all that the seed lacked. The limit bounds the memory, not those copies.
