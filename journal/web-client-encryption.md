@@ -19,6 +19,18 @@ Only the chosen options were built; the others were rejected by reasoning.
 **Wrong guess.** I assumed that the first upload of keys has a fallback key. The library creates one only after a sync has reported none, which was up to 8 s later.
 Five of the first 14 browser tests cut the network or stopped a server in that time, and failed. The page now reports an empty sync to a new store.
 
+## A room key that a restore has lost
+
+The library shares a room key once. A server that was restored in a split had lost the undelivered key, and the page went on using it: up to 100 later messages were unreadable, although they were "held by all servers".
+
+| Option | Verdict |
+|---|---|
+| Replace the keys when the sync reports a rollback | A closed page never sees that, and the outbox can send before the sync. Not built |
+| Replace a room's key at each page load | Costs 1.4 kB for each device of the room at each visit. Not built |
+| Replace it when the server's boot ID changes | Chosen. The request for the ID runs beside that for the members, so it adds no round trip |
+
+A retry also has a new ciphertext, so a restored server did not recognize it, and stored the message twice. Storing the ciphertext in the outbox would have reused a lost key, so the server compares the page's transaction ID instead of the body.
+
 ## Attachments
 
 A server serves and keeps a file only if an event cites it, and an encrypted event cites nothing. So nobody else could fetch any client's encrypted attachment, and it expired after seven days.

@@ -117,6 +117,20 @@ test("after an expired login, the history stays readable and a queued message is
   );
 });
 
+test("a room key that an expired login had received without the library decrypts after the next login", async () => {
+  const { users, userPages } = await createChat();
+  const [page, partnerPage] = userPages;
+  await page.route("**/_weft/crypto/**", (route) => route.abort());
+  await page.reload();
+  await sendText(partnerPage, "secret pending");
+  await page.waitForFunction(() => Object.values(localStorage).some((value) => value.includes("m.olm.v1")));
+  await users[0].callApi("POST", "/logout/all", {});
+  await page.getByLabel("User name").waitFor();
+  await page.unrouteAll();
+  await submitLogin(page, users[0].id, PASSWORD);
+  await waitForEvent(page, "secret pending");
+});
+
 test("a page whose key store is deleted asks for a new login, and then writes again", async () => {
   const { users, userPages } = await createChat();
   const [page, partnerPage] = userPages;

@@ -193,6 +193,58 @@ test("a room that is encrypted behind a stalled sync gets no plaintext, and no s
   assert.deepEqual(await user.readBodies(roomId), ["stored before"]);
 });
 
+test("a room that is encrypted while a message is queued says so, and gets no plaintext request", async () => {
+  const [user] = await pages.registerUsers(0);
+  const { room_id: roomId } = await user.callApi("POST", "/createRoom", { name: "Patients" });
+  const page = await logInOnLan(user);
+  await selectRoom(page, "Patients");
+  await page.route("**/send/**", (route) => route.abort());
+  await Promise.all([page.waitForRequest("**/send/**"), sendText(page, "secret queued")]);
+  await user.callApi("PUT", `/rooms/${roomId}/state/m.room.encryption`, ENCRYPTION_CONTENT);
+  await page.locator("#encrypted-room").waitFor();
+  const requestBodies = [(await page.waitForRequest("**/send/m.room.encrypted/**")).postData()];
+  page.on("request", (request) => requestBodies.push(request.postData()));
+  await page.unrouteAll();
+  await waitForEvent(page, "secret queued");
+  await assertCiphertext(user, roomId, 1);
+  assert.doesNotMatch(requestBodies.join(), /secret/);
+});
+
+test("a file for a room that is encrypted behind a stalled sync is uploaded encrypted", async () => {
+  const [user] = await pages.registerUsers(0);
+  const { room_id: roomId } = await user.callApi("POST", "/createRoom", { name: "Patients" });
+  const page = await logInOnLan(user);
+  await selectRoom(page, "Patients");
+  await page.route("**/sync?**", (route) => route.abort());
+  await page.reload();
+  await user.callApi("PUT", `/rooms/${roomId}/state/m.room.encryption`, ENCRYPTION_CONTENT);
+  const [response] = await Promise.all([
+    page.waitForResponse("**/upload?**"),
+    attachFile(page, "secret.txt", "text/plain", Buffer.from("secret text")),
+  ]);
+  const storedFile = await user.fetchMedia((await response.json()).content_uri);
+  assert.equal(storedFile.status, 200);
+  assert.doesNotMatch(`${[...storedFile.headers]} ${await storedFile.text()}`, /secret/);
+  await page.unrouteAll();
+  assert.equal(String(await downloadFile(page, "secret.txt")), "secret text");
+  await assertCiphertext(user, roomId, 1);
+});
+
+test("an encrypted event does not disclose its device's nameless file in an unencrypted room", async () => {
+  const { users, roomId } = await createChat();
+  const [sender, reader] = users;
+  const { room_id: privateId } = await sender.callApi("POST", "/createRoom", {});
+  const [plainUri, encryptedUri] = [await sender.uploadMedia("patients"), await sender.uploadMedia(randomBytes(100))];
+  await sender.sendContent(privateId, { msgtype: "m.file", body: "patients.db", url: plainUri });
+  await sender.callApi("PUT", `/rooms/${roomId}/send/m.room.encrypted/1`, {
+    ...ENCRYPTION_CONTENT,
+    ciphertext: "AwgA",
+  });
+  await waitUntil("the event has arrived", async () => (await readEvents(reader, roomId)).length === 1);
+  assert.equal((await reader.fetchMedia(encryptedUri)).status, 200);
+  assert.equal((await reader.fetchMedia(plainUri)).status, 404);
+});
+
 test("a message waits while the library cannot be loaded, and is then sent encrypted", async () => {
   const [user] = await pages.registerUsers(0);
   const initialState = [{ type: "m.room.encryption", content: ENCRYPTION_CONTENT }];

@@ -33,6 +33,21 @@ export class Cluster {
     return execFileSync(WEFT_COMMAND, [...commandArguments, "--config", configPath], { encoding: "utf8" });
   }
 
+  /** Returns the path of a new backup. */
+  createBackup(serverIndex) {
+    const backupPath = join(mkdtempSync(join(this.directory, "backup-")), "backup");
+    this.runOperatorCommand(serverIndex, "backup", backupPath);
+    return backupPath;
+  }
+
+  /** Kills a server, deletes its data, and starts it from a backup. */
+  restoreServer(serverIndex, backupPath) {
+    this.runCommand("kill", String(serverIndex));
+    rmSync(this.servers[serverIndex].data_directory, { recursive: true });
+    this.runOperatorCommand(serverIndex, "restore", backupPath);
+    this.runCommand("start", String(serverIndex));
+  }
+
   removeCluster() {
     this.runCommand("down");
     rmSync(this.directory, { recursive: true });
@@ -75,6 +90,16 @@ class ApiUser {
     const result = await response.json();
     if (!response.ok) throw new Error(`${method} ${path}: ${response.status} ${JSON.stringify(result)}`);
     return result;
+  }
+
+  /** Uploads `body` with neither a name nor a specific type, and returns its URI. */
+  async uploadMedia(body) {
+    const response = await fetch(`${this.serverUrl}/_matrix/media/v3/upload`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${this.accessToken}`, "content-type": "application/octet-stream" },
+      body,
+    });
+    return (await response.json()).content_uri;
   }
 
   fetchMedia(uri) {

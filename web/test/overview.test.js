@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { clickButton, openStatusPage, saveScreenshot, waitUntil } from "./fixture.js";
 import { findMessage, pages, sendText } from "./pages.js";
@@ -42,4 +44,33 @@ test("the overview and the people search cover a server without a shared room, a
     const { rooms } = await nurse.callApi("GET", "/sync");
     return Object.keys(rooms?.invite ?? {}).length === 1;
   });
+});
+
+test("a list that is withdrawn in a split leaves every server, and an outdated copy does not restore it", async () => {
+  const { cluster } = pages;
+  const users = await pages.registerUsers(0, 1, 2);
+  const [near, far, hidden] = users;
+  const findUser = async (searcher, user) => {
+    const { results } = await searcher.callApi("POST", "/user_directory/search", { search_term: user.id });
+    return results.some((result) => result.user_id === user.id);
+  };
+  for (const searcher of users) {
+    for (const user of users) await waitUntil(`${searcher.id} finds ${user.id}`, () => findUser(searcher, user));
+  }
+
+  cluster.runCommand("cut", "0,2", "1");
+  cluster.runCommand("kill", "2");
+  const configPath = join(cluster.directory, "servers/2/weft.toml");
+  writeFileSync(configPath, `federation.publish_users = false\n${readFileSync(configPath, "utf8")}`);
+  cluster.runCommand("start", "2");
+  await waitUntil("the near side has the withdrawal", async () => !(await findUser(near, hidden)));
+  assert.ok(await findUser(far, hidden), "the far side has no outdated copy");
+  for (const user of users) assert.ok(await findUser(hidden, user), `${hidden.id} does not find ${user.id}`);
+
+  // Only server 0 can pass the withdrawal on.
+  cluster.runCommand("kill", "2");
+  cluster.runCommand("heal");
+  await waitUntil("the far side has the withdrawal", async () => !(await findUser(far, hidden)));
+  assert.equal(await findUser(near, hidden), false);
+  assert.ok(await findUser(far, near), `${far.id} does not find ${near.id}`);
 });

@@ -1,6 +1,4 @@
 import assert from "node:assert/strict";
-import { rmSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { waitUntil } from "./fixture.js";
 import { findMessage, pages, selectRoom, sendText } from "./pages.js";
@@ -12,8 +10,7 @@ test("after a restore, an open page counts holders again and names the room that
   // With more than 1,000 events, a replay from the start of the room is a window.
   await user.sendNumbered(roomId, "old", 1100);
   const page = await pages.logInUser(user);
-  const backupPath = join(cluster.directory, "backup");
-  cluster.runOperatorCommand(0, "backup", backupPath);
+  const backupPath = cluster.createBackup(0);
   cluster.runCommand("kill", "0");
   cluster.runCommand("start", "0");
   await waitUntil("the server answers", () => user.callApi("GET", "/joined_rooms").catch(() => false));
@@ -25,10 +22,7 @@ test("after a restore, an open page counts holders again and names the room that
   await findMessage(page, "before the split").getByText("held by all 2 servers").waitFor();
 
   cluster.runCommand("cut", "0", "1");
-  cluster.runCommand("kill", "0");
-  rmSync(cluster.servers[0].data_directory, { recursive: true });
-  cluster.runOperatorCommand(0, "restore", backupPath);
-  cluster.runCommand("start", "0");
+  cluster.restoreServer(0, backupPath);
   await findMessage(page, "before the split").waitFor({ state: "detached" });
   await sendText(page, "send insulin");
   await findMessage(page, "send insulin").getByText("2 servers").waitFor();

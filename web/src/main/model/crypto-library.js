@@ -31,3 +31,19 @@ async function instantiateLibrary() {
   /** @type {() => void} */ (instance.exports.__wbindgen_start)();
   return bindings;
 }
+
+/**
+ * The library frees each UserId that it is given in an array. An ID that it cannot parse has no devices, and must not
+ * block the other users' keys.
+ * @param {CryptoLibrary} library
+ * @param {string[]} userIds
+ */
+export function toUserIds(library, userIds) {
+  return userIds.flatMap((userId) => {
+    try {
+      return [new library.UserId(userId)];
+    } catch {
+      return [];
+    }
+  });
+}

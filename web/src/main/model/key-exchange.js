@@ -1,11 +1,13 @@
 /** @import { KeysClaimRequest, OlmMachine, OutgoingRequest, ToDeviceRequest } from "@matrix-org/matrix-sdk-crypto-wasm" */
 /** @import { CryptoLibrary } from "./crypto-library.js" */
 /** @import { MatrixEvent } from "./events.js" */
+/** @import { InboxEntry } from "./key-store.js" */
 /** @import { Room } from "./room.js" */
 import { ApiError, callApi, createTransactionId, encodePath } from "./api.js";
+import { toUserIds } from "./crypto-library.js";
 import { ENCRYPTION_TYPE, toText } from "./events.js";
-import { advanceKeyRevision, ENCRYPTION_FAILED_CODE, hasKeyStore, runWithKeys } from "./key-store.js";
-import { listValues, ownUserId, writeValue } from "./storage.js";
+import { applyInbox, ENCRYPTION_FAILED_CODE, hasKeyStore, runWithKeys } from "./key-store.js";
+import { ownUserId, readValue, session, writeValue } from "./storage.js";
 import { Task } from "./task.js";
 
 /** The error code with which the page delays a message that no other member could ever decrypt. */
@@ -13,15 +15,6 @@ export const NO_RECIPIENT_CODE = "ORG.DUNMORE.WEFT_NO_RECIPIENT_KEYS";
 /** Each check asks the recipients' servers. A change of their devices in the sync ends the delay. */
 const RECIPIENT_CHECK_INTERVAL_MILLIS = 30_000;
 const NO_RECIPIENT_BODY = { errcode: NO_RECIPIENT_CODE, retry_after_ms: RECIPIENT_CHECK_INTERVAL_MILLIS };
-
-/**
- * @typedef {object} InboxEntry the part of a sync response that the key store needs
- * @property {string} id
- * @property {MatrixEvent[]} events to-device events
- * @property {string[]} changedUserIds
- * @property {Record<string, number>} keyCounts of the one-time keys that the server has
- * @property {string[] | undefined} fallbackKeyTypes
- */
 
 /** Publishes this device's keys, receives room keys, and shares this device's room keys before it encrypts with them. */
 export class KeyExchange {
@@ -44,6 +37,7 @@ export class KeyExchange {
     /** @type {InboxEntry} */
     const entry = {
       id: createTransactionId(),
+      deviceId: session?.device_id,
       events: response.to_device?.events ?? [],
       changedUserIds: response.device_lists?.changed ?? [],
       keyCounts: response.device_one_time_keys_count ?? {},
@@ -79,10 +73,20 @@ export class KeyExchange {
    */
   encryptContent(room, type, content) {
     return this.#runExchange(async (machine, library) => {
-      const userIds = await this.#loadRecipients(machine, library, room);
+      /** @type {[{chunk: MatrixEvent[]}, {boot_id: string}]} */
+      const [{ chunk: memberEvents }, { boot_id: bootId }] = await Promise.all([
+        callApi("GET", encodePath`/rooms/${room.id}/members?not_membership=leave`),
+        callApi("GET", "/_weft/client/v1/boot"),
+      ]);
+      const userIds = await this.#loadRecipients(machine, library, room, memberEvents);
       await claimKeys(machine, library, userIds);
       const settings = createSettings(library, room);
       const roomId = new library.RoomId(room.id);
+      if (readValue("boot", room.id) !== bootId) {
+        // Any start of the server may follow the loss of an undelivered room key, which the library never shares again.
+        await machine.invalidateGroupSession(roomId);
+        writeValue("boot", room.id, bootId);
+      }
       for (const request of await machine.shareRoomKey(roomId, toUserIds(library, userIds), settings))
         await sendRequest(machine, library, request);
       this.#queriedRoomIds.add(room.id);
@@ -108,16 +112,15 @@ export class KeyExchange {
   }
 
   /**
-   * Returns the users who may read a new message, and updates their devices. It asks the server, because the sync may lag.
+   * Returns the users who may read a new message, and updates their devices.
    * @param {OlmMachine} machine
    * @param {CryptoLibrary} library
    * @param {Room} room
+   * @param {MatrixEvent[]} memberEvents from the server, because the sync may lag
    */
-  async #loadRecipients(machine, library, room) {
-    /** @type {{chunk: MatrixEvent[]}} */
-    const { chunk } = await callApi("GET", encodePath`/rooms/${room.id}/members?not_membership=leave`);
+  async #loadRecipients(machine, library, room, memberEvents) {
     const memberships = getHistoryVisibility(room) === "joined" ? ["join"] : ["join", "invite"];
-    const members = chunk.filter(({ content }) => memberships.includes(content.membership));
+    const members = memberEvents.filter(({ content }) => memberships.includes(content.membership));
     const userIds = members.map((event) => toText(event.state_key));
     await machine.updateTrackedUsers(toUserIds(library, userIds));
     await sendPendingRequests(machine, library);
@@ -125,23 +128,6 @@ export class KeyExchange {
     if (!this.#queriedRoomIds.has(room.id) || members.some(({ content }) => content.membership === "invite"))
       await sendRequest(machine, library, machine.queryKeysForUsers(toUserIds(library, userIds)));
     return userIds;
-  }
-}
-
-/**
- * @param {OlmMachine} machine
- * @param {CryptoLibrary} library
- */
-async function applyInbox(machine, library) {
-  for (const entry of /** @type {InboxEntry[]} */ (listValues("inbox"))) {
-    await machine.receiveSyncChanges(
-      JSON.stringify(entry.events),
-      new library.DeviceLists(toUserIds(library, entry.changedUserIds)),
-      new Map(Object.entries(entry.keyCounts)),
-      entry.fallbackKeyTypes && new Set(entry.fallbackKeyTypes),
-    );
-    writeValue("inbox", entry.id, null);
-    if (entry.events.length > 0) advanceKeyRevision();
   }
 }
 
@@ -195,22 +181,6 @@ function createSettings({ EncryptionSettings, HistoryVisibility }, room) {
   // This page never passes room keys to later members, and permits that to other clients only for a shared history.
   if (getHistoryVisibility(room) !== "shared") settings.historyVisibility = HistoryVisibility.Joined;
   return settings;
-}
-
-/**
- * The library frees each UserId that it is given in an array. An ID that it cannot parse has no devices, and must not
- * block the other users' keys.
- * @param {CryptoLibrary} library
- * @param {string[]} userIds
- */
-function toUserIds(library, userIds) {
-  return userIds.flatMap((userId) => {
-    try {
-      return [new library.UserId(userId)];
-    } catch {
-      return [];
-    }
-  });
 }
 
 /**

@@ -1,8 +1,9 @@
 /** @import { OlmMachine } from "@matrix-org/matrix-sdk-crypto-wasm" */
 /** @import { CryptoLibrary } from "./crypto-library.js" */
+/** @import { MatrixEvent } from "./events.js" */
 import { ApiError, createTransactionId } from "./api.js";
 import { notifyChange } from "./changes.js";
-import { loadCryptoLibrary } from "./crypto-library.js";
+import { loadCryptoLibrary, toUserIds } from "./crypto-library.js";
 import { InputError } from "./input-error.js";
 import { deleteValues, endSession, listValues, ownUserId, readValue, session, writeValue } from "./storage.js";
 import { TabLock } from "./tab-lock.js";
@@ -13,6 +14,16 @@ export const ENCRYPTION_FAILED_CODE = "ORG.DUNMORE.WEFT_ENCRYPTION_FAILED";
 const KEY_FILE_ROUND_COUNT = 500_000;
 
 /** @typedef {{deviceId: string, identityKey?: string}} DeviceRecord a login of the user that has a key store here */
+
+/**
+ * @typedef {object} InboxEntry the part of a sync response that the key store needs
+ * @property {string} id
+ * @property {string | undefined} deviceId the login that received it
+ * @property {MatrixEvent[]} events to-device events
+ * @property {string[]} changedUserIds
+ * @property {Record<string, number>} keyCounts of the one-time keys that the server has
+ * @property {string[] | undefined} fallbackKeyTypes
+ */
 
 const ownDeviceId = session?.device_id ?? "";
 /** An OlmMachine caches its store, so two open ones would reuse message keys and corrupt each other's sessions. */
@@ -33,7 +44,7 @@ export function getKeyRevision() {
   return readValue("revision", "keys");
 }
 
-export function advanceKeyRevision() {
+function advanceKeyRevision() {
   writeValue("revision", "keys", createTransactionId());
   notifyChange();
 }
@@ -54,10 +65,29 @@ export async function runWithKeys(action) {
   }
 }
 
+/**
+ * Applies and deletes the stored sync responses of the device of `machine`.
+ * @param {OlmMachine} machine
+ * @param {CryptoLibrary} library
+ */
+export async function applyInbox(machine, library) {
+  for (const entry of /** @type {InboxEntry[]} */ (listValues("inbox"))) {
+    if (entry.deviceId !== machine.deviceId.toString()) continue;
+    await machine.receiveSyncChanges(
+      JSON.stringify(entry.events),
+      new library.DeviceLists(toUserIds(library, entry.changedUserIds)),
+      new Map(Object.entries(entry.keyCounts)),
+      entry.fallbackKeyTypes && new Set(entry.fallbackKeyTypes),
+    );
+    writeValue("inbox", entry.id, null);
+    if (entry.events.length > 0) advanceKeyRevision();
+  }
+}
+
 /** Deletes the keys of all the user's logins. A tab that has a store open deletes it again when it closes it. */
 export function deleteKeyStores() {
   for (const { deviceId } of listValues("device")) deleteKeyStore(deviceId);
-  deleteValues("device", "revision");
+  deleteValues("device", "inbox", "revision", "boot");
 }
 
 /**
@@ -152,7 +182,12 @@ async function createFallbackKey(machine) {
  */
 async function moveRoomKeys(deviceId, machine) {
   const earlierMachine = await openKeyStore(deviceId);
-  await addRoomKeys(machine, await earlierMachine.exportRoomKeys(() => true).finally(() => earlierMachine.close()));
+  try {
+    await applyInbox(earlierMachine, await loadCryptoLibrary());
+    await addRoomKeys(machine, await earlierMachine.exportRoomKeys(() => true));
+  } finally {
+    earlierMachine.close();
+  }
   deleteKeyStore(deviceId);
   writeValue("device", deviceId, null);
 }

@@ -2,7 +2,7 @@
 import { notifyChange } from "./changes.js";
 
 /** @typedef {{user_id: string, device_id: string, access_token: string}} Session */
-/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "encrypted" | "device" | "inbox" | "revision"} Category */
+/** @typedef {"outbox" | "upload" | "draft" | "accepted" | "cache" | "encrypted" | "device" | "inbox" | "revision" | "boot"} Category */
 
 const SESSION_KEY = "weft.session";
 
@@ -36,7 +36,7 @@ export function startSession(newSession) {
 export function endSession(noticeKey) {
   if (isSessionCurrent()) {
     localStorage.removeItem(SESSION_KEY);
-    deleteValues("cache", "inbox");
+    deleteValues("cache");
   }
   session = null;
   logoutNoticeKey = noticeKey;

@@ -1,8 +1,9 @@
 /** @import { Outbox, OutgoingMessage } from "./outbox.js" */
-/** @import { Room } from "./room.js" */
-import { createTransactionId } from "./api.js";
+import { createTransactionId, encodePath, fetchOptional } from "./api.js";
 import { notifyChange } from "./changes.js";
+import { ENCRYPTION_TYPE } from "./events.js";
 import { deleteFile, loadFile, saveFile } from "./file-storage.js";
+import { Room } from "./room.js";
 import { listValues, readValue, session, writeValue } from "./storage.js";
 import { Upload } from "./uploads.js";
 
@@ -100,13 +101,23 @@ export class Uploads {
   }
 
   /**
+   * Returns whether a room is encrypted. The sync may lag, and the server cannot refuse an upload, which names no room.
+   * @param {string} roomId
+   */
+  async #fetchEncryptionFlag(roomId) {
+    const room = this.#rooms.get(roomId) ?? new Room(roomId, "join");
+    if (!room.isEncrypted() && (await fetchOptional(encodePath`/rooms/${roomId}/state/${ENCRYPTION_TYPE}`)))
+      room.markEncrypted();
+    return room.isEncrypted();
+  }
+
+  /**
    * @param {Upload} upload
    * @param {() => Promise<File>} getFile
    */
   async #runUpload(upload, getFile) {
     try {
-      const isEncrypted = () => this.#rooms.get(upload.roomId)?.isEncrypted() === true;
-      const content = await upload.createContent(await getFile(), isEncrypted);
+      const content = await upload.createContent(await getFile(), () => this.#fetchEncryptionFlag(upload.roomId));
       upload.controller.signal.throwIfAborted();
       this.#outbox.addMessage(upload.roomId, content.body, { attachment: content }, upload.id);
       this.removeUpload(upload);

@@ -50,7 +50,7 @@ export class Upload {
   /**
    * Uploads `file`, and returns the content of its message.
    * @param {File} file
-   * @param {() => boolean} isEncrypted whether its room is
+   * @param {() => Promise<boolean>} isEncrypted whether its room is
    */
   async createContent(file, isEncrypted) {
     const duration = this.voiceMillis;
@@ -80,7 +80,7 @@ export class Upload {
    * Retries after temporary failures, and returns the file's URI, or its EncryptedFile object.
    * @param {Blob} blob
    * @param {string} name
-   * @param {() => boolean} isEncrypted
+   * @param {() => Promise<boolean>} isEncrypted
    * @returns {Promise<{url?: string, file?: object}>}
    */
   async #uploadBlob(blob, name, isEncrypted) {
@@ -88,7 +88,7 @@ export class Upload {
       try {
         const maxBytes = (await callApi("GET", "/_matrix/client/v1/media/config"))["m.upload.size"];
         if (blob.size > maxBytes) throw new FileSizeError(maxBytes);
-        const encrypted = isEncrypted() && (await encryptFile(blob));
+        const encrypted = (await isEncrypted()) && (await encryptFile(blob));
         this.controller.signal.throwIfAborted();
         const url = await (encrypted
           ? this.#sendRequest(encrypted.blob, ENCRYPTED_FILE_NAME)

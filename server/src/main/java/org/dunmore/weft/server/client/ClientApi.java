@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client;
 
+import java.util.Map;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.server.ServerContext;
@@ -46,6 +47,7 @@ import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.PushRuleEndpoints;
 import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.client.userdata.TypingUsers;
+import org.dunmore.weft.server.http.Response;
 import org.dunmore.weft.server.http.Router;
 
 /** The Matrix client-server API of one server. Create and use it on the event loop. */
@@ -128,6 +130,10 @@ public final class ClientApi {
                 context,
                 new UserData(routes, transactions, memberships, filters, stream, accountData, receipts, typing));
         timeline.addRoutes(router);
+        router.addRoute("GET", "/_weft/client/v1/boot", request -> {
+            var _ = routes.authenticateRequest(request);
+            return Response.fromJson(Map.of("boot_id", Long.toHexString(timeline.getBootId())));
+        });
         typing.loadStamps();
         upgrades = new RoomUpgrades(
                 new RoomUpgrades.Services(

@@ -36,7 +36,7 @@ public final class EncryptedUploads {
         this.monotonicClock = monotonicClock;
     }
 
-    /** Clients upload ciphertext with neither a name nor a specific type, and any other file with one of them. */
+    /** Clients upload ciphertext with neither a name nor a specific type, and most other files with one of them. */
     public void recordUpload(Session session, String contentType, String fileName, String uri) {
         if (fileName.isEmpty() && contentType.equals("application/octet-stream")) {
             RecentUploads uploads = uploadsByDevice.computeIfAbsent(session.deviceNumber(), _ -> new RecentUploads());
@@ -47,6 +47,22 @@ public final class EncryptedUploads {
             }
             uploads.uris.addLast(uri);
             uploads.deadlineMillis = Long.MAX_VALUE;
+        }
+    }
+
+    /**
+     * Forgets each upload that the {@code content} of an unencrypted event names. It is plaintext, which a citation would
+     * disclose to another room.
+     */
+    public void removePlainUploads(Session session, String type, ObjectNode content) {
+        RecentUploads uploads = uploadsByDevice.get(session.deviceNumber());
+        if (uploads == null || type.equals(KeyCitations.ENCRYPTED_TYPE)) {
+            return;
+        }
+        String text = content.toString();
+        uploads.uris.removeIf(text::contains);
+        if (uploads.uris.isEmpty()) {
+            uploadsByDevice.remove(session.deviceNumber());
         }
     }
 

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class KeyCitations {
     private static final String PROPERTY = "org.dunmore.weft.pending_keys";
-    static final String ENCRYPTED_TYPE = "m.room.encrypted";
+    public static final String ENCRYPTED_TYPE = "m.room.encrypted";
     private static final int MAX_CACHED_SENDERS = 16_384;
     private static final long MAX_WAIT_MILLIS = 5000;
 

@@ -33,6 +33,8 @@ public final class SendEndpoints {
     /** A client whose sync lags behind a room's encryption would otherwise send plaintext to it. */
     private static final String UNLESS_ENCRYPTED_PARAMETER = "org.dunmore.weft.unless_encrypted";
 
+    private static final String TRANSACTION_ID_PROPERTY = "org.dunmore.weft.transaction_id";
+
     private final SessionRouter routes;
     private final RoomAccess rooms;
     private final Transactions transactions;
@@ -99,7 +101,7 @@ public final class SendEndpoints {
             if (position >= 0) {
                 return createResponse(room.getEvent(position));
             }
-            StoredEvent event = transactions.runTransaction(room, transaction, request.getBody(), () -> {
+            StoredEvent event = transactions.runTransaction(room, transaction, getStableBody(request, type), () -> {
                 routes.admitWrite(session);
                 if (request.getQueryBoolean(UNLESS_ENCRYPTED_PARAMETER)) {
                     requireUnencryptedRoom(rooms.getJoinedRoom(room.getId(), session.userId()));
@@ -109,12 +111,24 @@ public final class SendEndpoints {
                     requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
                 }
                 RelationRules.validateRelation(views.apply(room), session.userId(), type, content.object());
+                encryptedUploads.removePlainUploads(session, type, content.object());
                 encryptedUploads.addCitations(session, type, content.object());
                 keyCitations.addCitations(room, session.userId(), type, content.object());
                 return rooms.authorEvent(room, session.userId(), type, null, content.object());
             });
             return createResponse(event);
         });
+    }
+
+    /** Returns the part of the body that a retry repeats. The web client encrypts a message again for each attempt. */
+    private static byte[] getStableBody(Request request, String type) {
+        String messageId = type.equals(KeyCitations.ENCRYPTED_TYPE)
+                ? JsonFields.parseBody(request)
+                        .object()
+                        .path(TRANSACTION_ID_PROPERTY)
+                        .stringValue("")
+                : "";
+        return messageId.isEmpty() ? request.getBody() : messageId.getBytes(UTF_8);
     }
 
     private static void requireUnencryptedRoom(Room room) {
@@ -163,6 +177,7 @@ public final class SendEndpoints {
                     JsonFields content = JsonFields.parseBody(request);
                     // A client that edits the content of a copy returns this property too.
                     content.object().remove(CopyMark.PROPERTY);
+                    encryptedUploads.removePlainUploads(session, type, content.object());
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);

@@ -108,6 +108,11 @@ public final class TimelineApi {
                 .addRoute("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
     }
 
+    /** Returns a value that is random at each start of the server. */
+    public long getBootId() {
+        return services.tokenPositions().getBootId();
+    }
+
     /** Call it after each change of the account data of {@code userId}, for {@code roomId} or global. */
     public void handleAccountData(String userId, @Nullable RoomId roomId) {
         registry.handleAccountData(userId, roomId);

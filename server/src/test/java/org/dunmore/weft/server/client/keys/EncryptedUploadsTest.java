@@ -56,6 +56,19 @@ class EncryptedUploadsTest {
     }
 
     @Test
+    void citesNoUploadThatAnUnencryptedEventNames() {
+        uploads.recordUpload(PHONE, OPAQUE_TYPE, "", "mxc://a.test/plain");
+        uploads.recordUpload(PHONE, OPAQUE_TYPE, "", "mxc://a.test/encrypted");
+
+        uploads.removePlainUploads(
+                PHONE, "m.room.message", JsonNodeFactory.instance.objectNode().put("url", "mxc://a.test/plain"));
+        uploads.removePlainUploads(
+                PHONE, "m.room.encrypted", JsonNodeFactory.instance.objectNode().put("url", "mxc://a.test/encrypted"));
+
+        assertThat(listCitations(PHONE)).containsExactly("mxc://a.test/encrypted");
+    }
+
+    @Test
     void citesTheLast64Uploads() {
         IntStream.range(0, 70).forEach(index -> uploads.recordUpload(PHONE, OPAQUE_TYPE, "", "file" + index));
 
