@@ -184,10 +184,21 @@ public final class RoomState {
     /** Like {@link #forEachDifference}, for the seals only. */
     public void forEachSealDifference(
             RoomState older, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> oldAndNew) {
+        visitCategoryDifferences(older, StateCategory.SEAL.getMask(), oldAndNew);
+    }
+
+    /** Like {@link #forEachDifference}, for the member events only. */
+    public void forEachMemberDifference(
+            RoomState older, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> oldAndNew) {
+        visitCategoryDifferences(older, StateCategory.MEMBER_MASK, oldAndNew);
+    }
+
+    /** Decodes no event outside {@code categoryMask}, which must cover either all or none of the events of a key. */
+    private void visitCategoryDifferences(
+            RoomState older, int categoryMask, BiConsumer<@Nullable StateEvent, @Nullable StateEvent> oldAndNew) {
         eventsByKey.visitDifferences(older.eventsByKey, (_, oldIndex, newIndex) -> {
             int index = newIndex == PersistentIntArray.ABSENT ? oldIndex : newIndex;
-            if (requireNonNull(graph == null ? older.graph : graph).getCategoryMask(index)
-                    == StateCategory.SEAL.getMask()) {
+            if ((requireNonNull(graph == null ? older.graph : graph).getCategoryMask(index) & categoryMask) != 0) {
                 oldAndNew.accept(older.findEvent(oldIndex), findEvent(newIndex));
             }
         });

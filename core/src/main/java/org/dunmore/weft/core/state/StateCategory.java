@@ -13,6 +13,8 @@ public enum StateCategory {
     SEAL,
     OTHER;
 
+    static final int MEMBER_MASK = JOIN.getMask() | INVITE.getMask() | KNOCK.getMask() | REMOVAL.getMask();
+
     static StateCategory fromChange(StateChange change) {
         return switch (change.membership()) {
             case JOIN -> JOIN;

@@ -74,10 +74,9 @@ public final class MembershipIndex {
             RoomState oldState = !hasIndexed && largeRooms.contains(room)
                     ? state
                     : indexedStates.getOrDefault(room.getNumber(), RoomState.EMPTY);
-            state.forEachDifference(oldState, (oldEvent, newEvent) -> {
+            state.forEachMemberDifference(oldState, (oldEvent, newEvent) -> {
                 StateEvent changed = requireNonNull(newEvent == null ? oldEvent : newEvent);
-                if (changed.getType().equals(EventTypes.MEMBER)
-                        && Identifiers.getServerName(changed.getStateKey()).equals(serverName)) {
+                if (Identifiers.getServerName(changed.getStateKey()).equals(serverName)) {
                     updateUser(changed.getStateKey(), room, newEvent != null);
                 }
             });
