@@ -528,6 +528,9 @@ public final class Node implements Protocol, RoomGateway {
 
     @Override
     public CatchUpState getCatchUpState() {
+        if (!replicator.mayBeCatchingUp()) {
+            return CatchUpState.NONE;
+        }
         CatchUpState state = CatchUpState.NONE;
         for (RoomReplica replica : replicator.getReplicas()) {
             if (replica.isCatchingUp()) {

@@ -117,6 +117,12 @@ public final class Replicator {
         return shared.lastGapPackMillis;
     }
 
+    /** Returns false, without visiting a room, only if {@link RoomReplica#isCatchingUp} is false for every replica. */
+    public boolean mayBeCatchingUp() {
+        return context.scheduler().getNow() - shared.lastGapPackMillis < UpdateTimer.BUSY_INTERVAL_MILLIS
+                || shared.streams.buffers.hasBufferedBytes();
+    }
+
     public void publishAppended() {
         if (appendedReplicas.isEmpty()) {
             return;

@@ -95,6 +95,10 @@ final class StreamBuffers {
         getState(connection).reassembling = false;
     }
 
+    boolean hasBufferedBytes() {
+        return bufferedBytes > 0;
+    }
+
     void addBufferedBytes(int bytes) {
         bufferedBytes += bytes;
     }
