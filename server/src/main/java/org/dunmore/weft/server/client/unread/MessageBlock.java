@@ -93,6 +93,16 @@ public final class MessageBlock {
         return offsets;
     }
 
+    /** Returns the last offset below {@code endOffset} whose {@link #localSenders} value is {@code userIndex}, or else {@code startOffset}. */
+    int findLastOwnOffset(int userIndex, int startOffset, int endOffset) {
+        for (int offset = endOffset - 1; offset > startOffset; offset--) {
+            if (localSenders.getOrDefault(offset, -1) == userIndex) {
+                return offset;
+            }
+        }
+        return startOffset;
+    }
+
     /** Encodes a full block. */
     byte[] encode() {
         ByteWriter writer =

@@ -179,6 +179,9 @@ public final class UnreadCount {
                     new Counts(counted.cardinality(), notices.cardinality(), highlights.cardinality()),
                     Counts::addCounts);
             position = blockEnd;
+        } else if (isVisible && block.threadRoots.isEmpty()) {
+            // Without threads, the user's last message marks all earlier ones of the block as read.
+            position = blockStart + block.findLastOwnOffset(userIndex, position - blockStart, blockEnd - blockStart);
         }
         for (; position < blockEnd; position++) {
             int offset = position - blockStart;

@@ -27,6 +27,19 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(0);
     }
 
+    @Test
+    void ownMessagesInStoredBlocksLeaveAnEarlierThreadUnread() {
+        sendChild(creator, "m.thread", creator.sendText(room, "root"));
+        creator.sendTexts(room, "before", MessageBlock.CAPACITY);
+        alice.sendText(room, "first");
+        creator.sendTexts(room, "between", 10);
+        alice.sendText(room, "last");
+        creator.sendTexts(room, "after", MessageBlock.CAPACITY);
+        assertUnreadCount(1 + MessageBlock.CAPACITY);
+        west.restartServer(west.store);
+        assertUnreadCount(1 + MessageBlock.CAPACITY);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"edited", "redacted", "erased", "edit erased"})
     void changeOfAnOwnReplyMarksNothingAsReadOrUnread(String change) {
