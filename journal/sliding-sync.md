@@ -36,3 +36,24 @@ A wall-clock profile of the first request of a process had 169 samples of the ev
 
 Alternating runs at a load average of 34 to 78: 320, 332 and 1,156 ms before, and 225, 374 and 157 ms after; one further run took 119 ms. Five seconds after a restart there was no gain: 233–320 against 246–309 ms.
 **The target of 100 ms is missed for this one request.** The rest is code that runs for the first time: the index of memberships, the scan of all rooms for the user, and the first 20 windows. Right after a start it also competes with the start's own passes over all rooms.
+
+### A CPU profile after a restart
+
+The profile had 1,835 samples of the event loop. The table has the samples of each change, and the median CPU time of that thread for the request,
+6 s after a restart, at a load average of 70 to 100. Single runs varied by 20%.
+
+| Change, cumulative | Samples before; after | CPU, ms | Kept |
+|---|---|---|---|
+| None | | 182 (eight runs) | |
+| `getCatchUpState` visits no room unless a stream has buffered bytes or a gap pack is recent | 294; 0 | Measured only with the next row | Yes |
+| `MembershipIndex` decodes only member events | 113; 45 | 131 (eight runs) | Yes |
+| `TrainingRun` lists 100 rooms ten times, instead of one room once | | 140 (seven runs) | No |
+
+In the five runs of each version that ran at the same time, the medians were closer: 143, 134 and 140 ms. Right after a restart there was no gain.
+
+**Wrong guess.** More training does not remove the cold code: the compiler thread still ran for about 100 ms during the request. Probably the JVM compiles a
+trained method only once its class is initialized, and the request is what initializes it. Running a sync at each start would only move that cost.
+
+**The target is still missed**, at 98–132 ms. Of the remaining samples, 42% read the 20 rooms, mostly in the interpreter, and 33% are the passes over the user's
+3,000 rooms in memory. The profile showed no store read for a room outside the window. Right after a start, `LostChangeNotifier` and `EncryptedRooms` visit every
+room too, and a full collection of 170–230 ms fell into the request in a quarter of the runs.

@@ -26,6 +26,20 @@ side also has the bundled aggregations, which were not measured apart.
 A receipt was a log position. After a heal the last event of a window can have a lower position than late events that precede it, which stayed unread. Using
 the history order alone would mark every late event as read before it arrived. So a receipt covers its log prefix, and its predecessors in the order as far as that was indexed at the time.
 
+### Blocks with own messages
+
+After a restart, an initial `/sync` of 4,000,000 events took 1.15 s for one of their senders, and 0.3 s for a member on another server. Without a receipt a count starts
+at the join, and a block with an own message was counted position by position. Loop CPU in ms for 1,000,000 messages of four local senders, in alternating runs:
+
+| Change | Three runs | Kept |
+|---|---|---|
+| None | 232, 190, 245 | |
+| A decoded block allocates its maps at their final size | 234, 193, 202 | No |
+| **In a block without threads, the count skips to the user's last message** | 123, 150, 111 | Yes |
+| Both | 121, 103, 95 | No: the difference is within the variation |
+
+The count still decodes every block since the join, because any of them may hold an unread thread. The case of 4,000,000 events was not measured again.
+
 ## Windows
 
 matrix-js-sdk ignores `limited` if it knows one event of the batch. After a heal the end of the order often has events of the client's own side.
