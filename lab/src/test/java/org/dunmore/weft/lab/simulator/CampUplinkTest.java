@@ -11,6 +11,8 @@ import org.dunmore.weft.federation.wire.LogMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a camp keeps off its uplink. Servers 0 to 7 are at the hub, and servers 8 and 9 are two camps. */
 class CampUplinkTest {
@@ -47,6 +49,27 @@ class CampUplinkTest {
         simulation.awaitConvergence(roomId, simulation.selectServers(0, 8, 9));
 
         assertThat(sentPackBytes).isLessThan(20_000L * TEXT_LENGTH / 10);
+    }
+
+    /** A paused server accepts TCP connections, so each dial to the hub lasts until its handshake times out. */
+    @ParameterizedTest
+    @CsvSource({"0, 6000", "3000, 11000"})
+    void campsDoNotWaitForTheHandshakeTimeoutsOfAPausedHub(int pauseDelayMillis, long maxConvergenceMillis) {
+        RoomId roomId = fixture.startServers().createRankedRoom(0, 8, 9);
+        for (SimulatedServer member : hub.subList(1, hub.size())) {
+            simulation.awaitResult(simulation.getUser(member.getIndex()).joinRoom(roomId, hub.getFirst()));
+        }
+        simulation.runFor(60_000);
+        fixture.cutSites("h", "xy");
+        fixture.cutSites("x", "y");
+        fixture.sendMessages(roomId, 8, 9);
+        simulation.runFor(8000);
+
+        fixture.network.healNetwork();
+        simulation.runFor(pauseDelayMillis);
+        hub.forEach(server -> server.getProcess().setPaused(true));
+
+        assertThat(fixture.exchangeMessages(roomId, 8, 9)).isLessThan(maxConvergenceMillis);
     }
 
     /** TCP would send whatever the socket has taken ahead of the smallest gap, and without a grant. */
