@@ -52,6 +52,30 @@ class RoomDeletionTest {
                 .containsExactly("private text");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientLeavesADeletedRoomWhoseJoinAMergeCanceled(boolean isBanned) {
+        String roomId = owner.createRoom("{'preset':'public_chat'}");
+        south.pullFrom(north, roomId);
+        invitee.joinRoom(roomId).assertOk();
+        ApiFixture.Reply first = invitee.get("/sync");
+        assertThat(first.body().at("/rooms/join").has(roomId)).isTrue();
+        if (isBanned) {
+            owner.post("/rooms/" + roomId + "/ban", "{'user_id':'" + invitee.id + "'}")
+                    .assertOk();
+        } else {
+            owner.put("/rooms/" + roomId + "/state/m.room.join_rules", "{'join_rule':'invite'}")
+                    .assertOk();
+        }
+        south.pullFrom(north, roomId);
+
+        Room room = south.getRoom(roomId);
+        ApiFixture.runOnLoop(() -> south.rooms.deleteRoom(room));
+
+        ApiFixture.Reply second = invitee.get("/sync?since=" + first.getString("next_batch"));
+        assertThat(second.body().at("/rooms/leave").has(roomId)).isTrue();
+    }
+
     @Test
     void clientThatSyncsDuringARefetchGetsTheWholeStateAfterItsRejoin() {
         String roomId = owner.createRoom("{'preset':'public_chat','name':'Ward'}");

@@ -4,15 +4,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
-import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.Memberships;
 
 /** The deleted rooms that each user had joined. A device that has not synced since the user's leave still lists them. */
 final class DeletedMemberships {
@@ -29,15 +31,18 @@ final class DeletedMemberships {
     void addRoom(Room room, String serverName, long changeNumber) {
         ByteWriter value = new ByteWriter().writeLong(changeNumber);
         room.getId().write(value);
-        room.getCurrentState().forEach(event -> {
-            String userId = event.getStateKey();
-            if (event.getType().equals(EventTypes.MEMBER)
-                    && Identifiers.isUserOfServer(userId, serverName)
-                    && Memberships.findDeparture(event) != null) {
-                store.put(startKey(userId).writeInt(room.getNumber()).toByteArray(), value.toByteArray());
-                roomsByUser.remove(userId);
-            }
-        });
+        // A client may list a room by a join that a merge has since canceled, so the current state does not suffice.
+        StateGraph graph = room.getStateGraph();
+        IntStream.range(0, graph.getCommittedEventCount())
+                .mapToObj(graph::getEvent)
+                .filter(event -> event.getMembership() == Membership.JOIN)
+                .map(StateEvent::getStateKey)
+                .filter(userId -> Identifiers.isUserOfServer(userId, serverName))
+                .distinct()
+                .forEach(userId -> {
+                    store.put(startKey(userId).writeInt(room.getNumber()).toByteArray(), value.toByteArray());
+                    roomsByUser.remove(userId);
+                });
     }
 
     /** Returns the deleted rooms that the client with {@code token} has not read to their end. */
