@@ -435,3 +435,13 @@ Histories, state, verdicts, logins, transaction IDs, invites, account data, alia
 A replica had once been gone 10 s after another server's `weft key recover`. Five repetitions of those commands, and the seven runs with a lost key, had no exit. Its log was overwritten, so the cause is unknown.
 
 Not covered: real Olm sessions, bundles, power losses, thin links, application services, and the new features during a rolling upgrade.
+
+## The last runs of this release
+
+| Commit | Seeds | Result |
+|---|---|---|
+| 19a0c04d | 9600–9605, and the data and backups of four earlier commits | 9601 repeats DATA-12. 9602 repeats DATA-13, and found a new fault |
+| ef9bde77, the final code | 9606–9617, with four rolling upgrades | 9613 repeats DATA-12. The other eleven have no violation, and no run lost a confirmed event |
+
+In 9602 a concurrent ban canceled a join, and the server deleted the unused room after the check's short quarantine. A device that had seen the join, and synced only after the deletion, kept the room.
+The deletion had recorded only the users whose current member event follows a join. It now records every local user with a join event (`RoomDeletionTest.clientLeavesADeletedRoomWhoseJoinAMergeCanceled`).

@@ -19,3 +19,6 @@ The other twelve assume a behavior that a decision has replaced. Each has a test
 | An interrupted backup deletes its output | `verify_ignores_missing_uploads` | SIGKILL in place of SIGINT | `MediaTest.missingUploadsAreReportedAndARestoreKeepsThoseOfTheReplacedData`, `PartialOutputTest` |
 
 `restore_seals_honest_user` first looked like a breach of P3: the restored, isolated server answered 503 for over 40 s. It had kept its user's kick, and a recovering server gives a retryable error in place of 403.
+
+The scripts ran again with `--control` at `2de01aa9`, and without it at `19a0c04d`. Only scripts of this table kept failing. Sixteen were repeated after the host's disk had filled, and passed.
+`scrub_zeroes_remnant_in_text_block` failed once in its set-up, and once in 27 repetitions, where two concurrent scripts had chosen the same port.
