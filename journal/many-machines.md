@@ -59,3 +59,9 @@ Its servers made 35 fetches for stalled or slow sources, and changed parents. Th
 - **Joins on a twelfth of a thread** have no single cause: link updates take 27% of the samples, imports 10%, TLS handshakes, collections and the compiler 8% each.
 - **Replicas of the server log.** In the set-up of `federation`, servers logged 254 refusals for lack of space, the first ones by seeds.
 - A simulation of `remote-federation` needs over 17 GB and over an hour, so the simulator does not cover this size.
+
+## Faults of the measurement
+
+- The comparison with `1b6777a5` on one machine ran four scenarios side by side, with process timeouts taken from lighter runs. Set-up and fills took longer, so the timeouts ended all runs of `unequal-links`, two of the three new `camps`, and most of the old version's.
+- The profiler's start in the two diagnostic runs of `federation-50` took CPU time from the heal.
+- Not measured: the delay of a ban in `heal-radio`, and the cost of idle client features.
