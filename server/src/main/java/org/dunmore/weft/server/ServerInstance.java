@@ -204,7 +204,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
                 committer);
         ClientApi clientApi = new ClientApi(context);
         mediaApi = new MediaApi(context, node, clientApi::getView, newDriver, database::reportDamage);
-        mediaApi.addRoutes(clientApi.getSessionRouter(), clientApi.getEncryptedUploads());
+        mediaApi.addRoutes(clientApi.getSessionRouter());
         HttpServer clientServer = new HttpServer(eventLoop, committer, clientApi.getRouter(), HttpLimits.DEFAULT);
         Router adminRouter = AdminApi.createRouter(new AdminContext(
                 setup,

@@ -8,6 +8,7 @@ public final class EventTypes {
     public static final String JOIN_RULES = "m.room.join_rules";
     public static final String THIRD_PARTY_INVITE = "m.room.third_party_invite";
     public static final String HISTORY_VISIBILITY = "m.room.history_visibility";
+    public static final String ENCRYPTED = "m.room.encrypted";
     public static final String ENCRYPTION = "m.room.encryption";
     public static final String REDACTION = "m.room.redaction";
     public static final String MESSAGE = "m.room.message";

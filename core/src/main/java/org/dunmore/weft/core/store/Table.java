@@ -177,7 +177,7 @@ public enum Table {
     UNAPPLIED_RECEIPTS(0xF5),
     READER_COUNTS(0xF6),
 
-    // Media: 0x80-0x87
+    // Media: 0x80-0x87, 0x9E-0x9F
     MEDIA_CITATIONS(0x80),
     MEDIA_DELETIONS(0x81, Kind.PRIMARY),
     MEDIA_UPLOADS(0x82, Kind.PRIMARY),
@@ -186,6 +186,8 @@ public enum Table {
     UPLOAD_CHUNKS(0x85, Kind.REPLICATED),
     UNARCHIVED_UPLOADS(0x86),
     VERIFIED_FORWARDS(0x87, Kind.REPLICATED),
+    CITED_UPLOADS(0x9E, Kind.REPLICATED),
+    FILE_GRANTS(0x9F),
 
     // Eviction and retention: 0x88-0x8F
     EVICTED_CHUNKS(0x88),
@@ -227,7 +229,7 @@ public enum Table {
     REPORTS(0xF8),
     LAST_CONTACTS(0xF9),
 
-    // Disk repair: 0x98-0x9F
+    // Disk repair: 0x98-0x9D
     DAMAGE_REPORTS(0x98, Kind.PRIMARY),
     /** A rebuild carries these rows over with the events of the rooms. */
     SALVAGED_EVENTS(0x99),

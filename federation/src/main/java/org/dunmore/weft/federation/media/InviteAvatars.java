@@ -1,15 +1,14 @@
 package org.dunmore.weft.federation.media;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.dunmore.weft.core.auth.Membership;
-import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
@@ -18,11 +17,7 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.ForkedInvites;
-import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
-import org.dunmore.weft.federation.peer.Connection;
-import org.dunmore.weft.federation.peer.DialPriority;
-import org.dunmore.weft.federation.peer.Peer;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +29,6 @@ final class InviteAvatars {
 
     private static final int MAX_FETCH_COUNT = 16;
     private static final int MAX_VERIFIED_COUNT = 256;
-    private static final long POLL_MILLIS = 200;
     private static final long MANIFEST_TIMEOUT_MILLIS = 60_000;
 
     /** This server would learn of no erasure, so it keeps the file only for this long, unless a stored event cites it. */
@@ -42,8 +36,9 @@ final class InviteAvatars {
 
     private final MediaContext context;
     private final CitationIndex index;
+    private final DirectFetcher fetcher;
+    private final Set<MediaId> expiringIds = new HashSet<>();
     private final Function<String, List<RoomGateway.RemoteInvite>> inviteFinder;
-    private final Map<MediaMessage.Reference, CompletableFuture<Boolean>> fetches = new HashMap<>();
 
     /** An inviter's server proves its right to a file by the manifest. */
     private final SequencedSet<MediaMessage.Reference> verifiedReferences = new LinkedHashSet<>();
@@ -53,6 +48,7 @@ final class InviteAvatars {
         this.context = context;
         this.index = index;
         this.inviteFinder = inviteFinder;
+        fetcher = new DirectFetcher(context, MAX_FETCH_COUNT, MANIFEST_TIMEOUT_MILLIS, this::recordAvatar);
     }
 
     /** Returns the citation by the room's avatar, if {@code reference} names a pending invite of a user of {@code serverName}. */
@@ -92,100 +88,37 @@ final class InviteAvatars {
                     if (stored.isPresent() && verifiedReferences.contains(reference)) {
                         return CompletableFuture.completedFuture(stored);
                     }
-                    CompletableFuture<Boolean> fetch = startFetch(
-                                    reference,
-                                    Identifiers.getServerName(
-                                            invite.strippedState().getLast().sender()))
-                            .copy();
-                    scheduleAction(timeoutMillis, () -> fetch.complete(false));
-                    return fetch.thenCompose(isStored -> isStored
-                            ? context.files().findManifest(id)
-                            : CompletableFuture.completedFuture(Optional.empty()));
+                    String sourceName = Identifiers.getServerName(
+                            invite.strippedState().getLast().sender());
+                    if (stored.isEmpty()) {
+                        scheduleDeletion(id);
+                    }
+                    return fetcher.fetchFile(
+                                    new DirectFetcher.Target(reference, sourceName, MAX_BYTES), userId, timeoutMillis)
+                            .thenCompose(isStored -> isStored
+                                    ? context.files().findManifest(id)
+                                    : CompletableFuture.completedFuture(Optional.empty()));
                 });
     }
 
-    private CompletableFuture<Boolean> startFetch(MediaMessage.Reference reference, String sourceName) {
-        CompletableFuture<Boolean> running = fetches.get(reference);
-        Peer source = context.peers().getDirectory().findPeer(sourceName);
-        if (running != null || source == null || fetches.size() >= MAX_FETCH_COUNT) {
-            return running != null ? running : CompletableFuture.completedFuture(false);
-        }
-        CompletableFuture<Boolean> fetch =
-                requestManifest(reference, source, context.getNow() + MANIFEST_TIMEOUT_MILLIS);
-        fetches.put(reference, fetch);
-        var _ = fetch.whenComplete((_, _) -> fetches.remove(reference));
-        checkLinksUntilDone(fetch);
-        return fetch;
-    }
-
-    private CompletableFuture<Boolean> requestManifest(
-            MediaMessage.Reference reference, Peer source, long deadlineMillis) {
-        Connection connection = source.getConnection();
-        if (context.getNow() >= deadlineMillis) {
-            return CompletableFuture.completedFuture(false);
-        }
-        if (connection == null
-                || context.transfers().isTransferring(reference.mediaId())
-                || !context.transfers().tryAcquireLink(source)) {
-            context.peers().getPlanner().requestConnection(source, DialPriority.REQUIRED);
-            return retryLater(reference, source, deadlineMillis);
-        }
-        MediaLink link = context.transfers().getLink(connection);
-        return link.requestManifest(reference, MediaMessage.ManifestRequest.MAX_HOP_LIMIT)
-                .thenCompose(reply -> {
-                    if (reply.status() == MediaMessage.Status.PENDING || !connection.isOpen()) {
-                        return retryLater(reference, source, deadlineMillis);
-                    }
-                    try {
-                        return transferFile(link, reference, MediaManifest.decode(reply.bytes(), reference.mediaId()));
-                    } catch (MalformedDataException _) {
-                        throw new RemoteFailureException(
-                                RemoteFailureException.Reason.NOT_FOUND,
-                                source.getName() + " does not supply the avatar of its invite");
-                    }
-                });
-    }
-
-    private CompletableFuture<Boolean> transferFile(
-            MediaLink link, MediaMessage.Reference reference, MediaManifest manifest) {
-        MediaId id = reference.mediaId();
+    private void recordAvatar(MediaMessage.Reference reference) {
         if (verifiedReferences.add(reference) && verifiedReferences.size() > MAX_VERIFIED_COUNT) {
             verifiedReferences.removeFirst();
         }
-        return context.files().findManifest(id).thenCompose(stored -> {
-            if (stored.isPresent() || context.transfers().isTransferring(id)) {
-                return CompletableFuture.completedFuture(stored.isPresent());
-            }
-            long maxBytes = Math.min(MAX_BYTES, context.files().getMaxFetchedBytes());
-            if (manifest.length() > maxBytes) {
-                throw new MediaTooLargeException(manifest.length(), maxBytes);
-            }
-            return context.transfers()
-                    .transferFile(link, reference, manifest)
-                    .whenComplete((_, _) -> scheduleAction(RETENTION_MILLIS, () -> {
-                        if (!index.hasVerifiedCitation(id)
-                                && context.files().findUploader(id) == null
-                                && !context.transfers().isTransferring(id)) {
-                            var _ = context.files().deleteFile(id);
-                        }
-                    }));
-        });
+        scheduleDeletion(reference.mediaId());
     }
 
-    private CompletableFuture<Boolean> retryLater(MediaMessage.Reference reference, Peer source, long deadlineMillis) {
-        CompletableFuture<Void> delay = new CompletableFuture<>();
-        scheduleAction(POLL_MILLIS, () -> delay.complete(null));
-        return delay.thenCompose(_ -> requestManifest(reference, source, deadlineMillis));
-    }
-
-    private void checkLinksUntilDone(CompletableFuture<Boolean> fetch) {
-        if (!fetch.isDone()) {
-            context.transfers().checkLinks();
-            scheduleAction(POLL_MILLIS, () -> checkLinksUntilDone(fetch));
+    private void scheduleDeletion(MediaId id) {
+        if (!expiringIds.add(id)) {
+            return;
         }
-    }
-
-    private void scheduleAction(long delayMillis, Runnable action) {
-        context.node().scheduler().scheduleAction(context.getNow() + delayMillis, action);
+        context.node().scheduler().scheduleAction(context.getNow() + RETENTION_MILLIS, () -> {
+            expiringIds.remove(id);
+            if (!index.hasVerifiedCitation(id)
+                    && context.files().findUploader(id) == null
+                    && !context.transfers().isTransferring(id)) {
+                var _ = context.files().deleteFile(id);
+            }
+        });
     }
 }

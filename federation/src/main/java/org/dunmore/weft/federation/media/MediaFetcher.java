@@ -20,7 +20,7 @@ import org.dunmore.weft.federation.runtime.Alarm;
 
 /** The files that users and peers have requested and this server lacks. A fetch outlasts the request that started it. */
 final class MediaFetcher {
-    private static final int MAX_FETCH_COUNT = 256;
+    static final int MAX_FETCH_COUNT = 256;
     static final long USER_DEMAND_MILLIS = 24 * 3_600_000L;
 
     /** A peer repeats its request for as long as it needs the file. */

@@ -25,6 +25,9 @@ final class MediaLink {
     private static final long LOCAL_TIMEOUT_MILLIS = 10_000;
     private static final long SHARED_TIMEOUT_MILLIS = 60_000;
 
+    /** No request has the ID 0. */
+    private static final Reply TIMEOUT_REPLY = Reply.createUnavailable(0);
+
     private record PendingRequest(long deadlineMillis, CompletableFuture<Reply> reply) {}
 
     private final Scheduler scheduler;
@@ -128,13 +131,23 @@ final class MediaLink {
         return pending != null && pending.reply.complete(reply);
     }
 
+    /** Returns whether this server has made {@code reply}, because the peer sent none. */
+    boolean isTimeout(Reply reply) {
+        return reply.requestId() == TIMEOUT_REPLY.requestId();
+    }
+
     void expireRequests() {
         long minDeadlineMillis = connection.isOpen() ? scheduler.getNow() : Scheduler.NEVER;
         List<Integer> expiredIds = pendingById.entrySet().stream()
                 .filter(entry -> entry.getValue().deadlineMillis < minDeadlineMillis)
                 .map(Map.Entry::getKey)
                 .toList();
-        expiredIds.forEach(id -> handleReply(Reply.createUnavailable(id)));
+        for (int id : expiredIds) {
+            PendingRequest pending = pendingById.remove(id);
+            if (pending != null) {
+                pending.reply.complete(TIMEOUT_REPLY);
+            }
+        }
     }
 
     private CompletableFuture<Reply> sendRequest(IntFunction<MediaMessage> requestFactory) {
@@ -146,7 +159,7 @@ final class MediaLink {
             return directLink.sendRequest(requestFactory, timeoutMillis);
         }
         if (!connection.isOpen()) {
-            return completedFuture(Reply.createUnavailable(0));
+            return completedFuture(TIMEOUT_REPLY);
         }
         lastRequestId = lastRequestId % Integer.MAX_VALUE + 1;
         PendingRequest pending = new PendingRequest(scheduler.getNow() + timeoutMillis, new CompletableFuture<>());

@@ -86,6 +86,20 @@ final class MediaResponder implements Connection.StreamWorker {
     public long runSlice() {
         Request request = requests.remove();
         MediaMessage.Reference reference = request.reference();
+        UncitedFiles uncitedFiles = context.rights().getUncitedFiles();
+        MediaId id = reference.mediaId();
+        // A peer's citation of an uncited upload stays unverified, or its erasure would delete the upload.
+        if (reference.equals(MediaMessage.Reference.createUncited(id)) || uncitedFiles.isUncitedUpload(id)) {
+            Status status = uncitedFiles.getUploadStatus(id);
+            if (status == Status.AVAILABLE) {
+                readFile(request, () -> sendStatus(request, Status.UNAVAILABLE));
+                return REQUEST_COST;
+            }
+            if (reference.equals(MediaMessage.Reference.createUncited(id))) {
+                sendStatus(request, status);
+                return REQUEST_COST;
+            }
+        }
         Room room = context.node().rooms().findRoom(reference.roomId());
         if (room == null
                 || room.isWithheldFrom(connection.getPeer().getName())
@@ -127,7 +141,7 @@ final class MediaResponder implements Connection.StreamWorker {
         if (citation == null || !context.rights().isShown(citation)) {
             sendStatus(request, Status.UNAVAILABLE);
         } else if (context.rights().tryVerify(citation)) {
-            readFile(request, citation);
+            readFile(request, () -> handleMissingFile(request, citation));
         } else {
             handleMissingFile(request, citation);
         }
@@ -156,8 +170,8 @@ final class MediaResponder implements Connection.StreamWorker {
         }
     }
 
-    private void readFile(Request request, Citation citation) {
-        MediaId id = citation.mediaId();
+    private void readFile(Request request, Runnable missingFileHandler) {
+        MediaId id = request.reference().mediaId();
         CompletableFuture<byte[]> content = request instanceof RangeRequest range
                 ? context.files().readRange(id, range.offset(), range.length())
                 : context.files()
@@ -169,7 +183,7 @@ final class MediaResponder implements Connection.StreamWorker {
             if (failure == null) {
                 sendContent(request, 0, bytes);
             } else {
-                handleMissingFile(request, citation);
+                missingFileHandler.run();
             }
             scheduleWork();
         });

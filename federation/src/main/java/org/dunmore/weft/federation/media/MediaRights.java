@@ -21,7 +21,7 @@ import org.dunmore.weft.federation.wire.MediaId;
 
 /**
  * Who may read a file: whoever is shown a verified citation of it. A citation is verified if its sender uploaded the file
- * or could read it, or if a member of its room supplied the manifest for it. So a media ID alone gives no right.
+ * or could read it, or if a member of its room supplied the manifest for it. So the ID of a cited file gives no right.
  */
 final class MediaRights {
     /** Bounds the citations that one request tries to verify. */
@@ -34,6 +34,7 @@ final class MediaRights {
     private final CitationIndex index;
     private final Function<Room, RoomView> views;
     private final MediaFiles files;
+    private final UncitedFiles uncitedFiles;
     private Consumer<MediaId> verificationListener = _ -> {};
 
     MediaRights(NodeContext context, CitationIndex index, Function<Room, RoomView> views, MediaFiles files) {
@@ -41,6 +42,11 @@ final class MediaRights {
         this.context = context;
         this.index = index;
         this.views = views;
+        uncitedFiles = new UncitedFiles(context.store(), index, files, this::isShown);
+    }
+
+    UncitedFiles getUncitedFiles() {
+        return uncitedFiles;
     }
 
     /** Sets the callback for when {@link #markVerified} has changed a citation of a file. */
@@ -78,8 +84,9 @@ final class MediaRights {
         return isByUploader(citation) || (isLocal(citation) && index.hasVerifiedForward(citation));
     }
 
-    /** Makes the verified {@code citation} outlast a data loss, if it is a local user's forward. */
+    /** Makes the verified {@code citation} outlast a data loss and its own erasure, as far as either would change a right. */
     void recordForward(Citation citation) {
+        uncitedFiles.recordCitation(citation);
         if (isLocal(citation) && !isByUploader(citation)) {
             index.putVerifiedForward(citation);
         }

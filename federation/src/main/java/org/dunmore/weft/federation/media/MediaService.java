@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +51,8 @@ public final class MediaService {
     private final MediaContext context;
     private final CitationIndex index;
     private final MediaFetcher fetcher;
+    private final DirectFetcher uncitedFetcher;
+    private final UncitedFiles uncitedFiles;
     private final InviteAvatars inviteAvatars;
     private final PathSearches pathSearches;
     private final RemovalChecks removalChecks;
@@ -84,6 +87,12 @@ public final class MediaService {
         deletionAlarm = new Alarm(node.scheduler(), this::retryDeletions);
         pathSearches = new PathSearches(context);
         fetcher = new MediaFetcher(context, pathSearches);
+        uncitedFiles = context.rights().getUncitedFiles();
+        uncitedFetcher = new DirectFetcher(
+                context,
+                MediaFetcher.MAX_FETCH_COUNT,
+                MediaFetcher.USER_DEMAND_MILLIS,
+                reference -> uncitedFiles.recordGrant(reference.mediaId()));
         inviteAvatars = new InviteAvatars(context, index, inviteFinder);
         removalChecks = new RemovalChecks(context);
         forwardVerifier = new ForwardVerifier(context, index, fetcher);
@@ -118,12 +127,22 @@ public final class MediaService {
      * with the error of {@link MediaFiles} if this server cannot store it.
      */
     public CompletableFuture<Optional<MediaManifest>> openFile(MediaId id, String userId, long timeoutMillis) {
+        return openFile(context.node().getServerName(), id, userId, timeoutMillis);
+    }
+
+    /** Also asks {@code originName}, the server of the file's URI, which supplies an uncited upload to whoever names it. */
+    public CompletableFuture<Optional<MediaManifest>> openFile(
+            String originName, MediaId id, String userId, long timeoutMillis) {
         return context.files().findManifest(id).thenCompose(manifest -> {
             String uploader = context.files().findUploader(id);
             boolean erased = deferredDeletions.contains(id) && !isCited(id);
             boolean isUploader = userId.equals(uploader) && !context.files().isRetained(id);
+            MediaMessage.Status uploadStatus = uncitedFiles.getUploadStatus(id);
             if (manifest.isPresent()
-                    && ((isUploader && !erased) || context.rights().hasRight(id, userId))) {
+                    && ((isUploader && !erased)
+                            || context.rights().hasRight(id, userId)
+                            || uploadStatus == MediaMessage.Status.AVAILABLE
+                            || uncitedFiles.hasGrant(id))) {
                 return completedFuture(manifest);
             }
             // No peer can know better than this server whether a local sender could read the file.
@@ -132,24 +151,57 @@ public final class MediaService {
                             || manifest.isEmpty()
                             || !citation.getSenderServer().equals(context.node().getServerName()))
                     .toList();
-            if (candidates.isEmpty()) {
-                return inviteAvatars
-                        .openFile(id, userId, manifest, timeoutMillis)
-                        .orElseThrow(() -> new RemoteFailureException(
-                                RemoteFailureException.Reason.NOT_FOUND,
-                                "no event that the user may read cites this file"));
+            Optional<CompletableFuture<Optional<MediaManifest>>> avatar = candidates.isEmpty()
+                    ? inviteAvatars.openFile(id, userId, manifest, timeoutMillis)
+                    : Optional.empty();
+            if (avatar.isPresent()) {
+                return avatar.get();
             }
+            List<CompletableFuture<Boolean>> fetches = new ArrayList<>();
             long deadline = context.getNow() + timeoutMillis;
-            return fetchThroughAny(candidates, userId, timeoutMillis)
-                    .thenCompose(stored -> stored
-                            ? openFile(id, userId, deadline - context.getNow())
-                            : completedFuture(Optional.empty()));
+            for (Citation citation : candidates) {
+                fetches.add(
+                        fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, timeoutMillis));
+            }
+            CompletableFuture<Boolean> fetchById = mayBeUncited(originName, candidates)
+                    ? uncitedFetcher.fetchFile(
+                            new DirectFetcher.Target(
+                                    MediaMessage.Reference.createUncited(id), originName, Long.MAX_VALUE),
+                            userId,
+                            timeoutMillis)
+                    : CompletableFuture.failedFuture(new RemoteFailureException(
+                            RemoteFailureException.Reason.NOT_FOUND,
+                            "no event that the user may read cites this file"));
+            if (fetches.isEmpty()
+                    && uploadStatus == MediaMessage.Status.PENDING
+                    && originName.equals(context.node().getServerName())) {
+                return completedFuture(Optional.empty());
+            }
+            fetches.addFirst(fetchById);
+            return awaitAnyFetch(fetches).thenCompose(stored -> {
+                if (!stored) {
+                    return completedFuture(Optional.empty());
+                }
+                return fetchById.state() == Future.State.SUCCESS && fetchById.resultNow()
+                        ? context.files().findManifest(id)
+                        : openFile(originName, id, userId, deadline - context.getNow());
+            });
         });
+    }
+
+    /** Returns whether {@code originName} is a peer that may supply the file for its ID, and no candidate leads to it anyway. */
+    private boolean mayBeUncited(String originName, List<Citation> candidates) {
+        return !originName.equals(context.node().getServerName())
+                && context.peers().getDirectory().findPeer(originName) != null
+                && candidates.stream()
+                        .noneMatch(citation -> index.isVerified(citation)
+                                || citation.getSenderServer().equals(originName));
     }
 
     /** Sets the condition under which no upload is deleted, because events that a data loss removed may yet return. */
     public void setRecoveryCheck(Predicate<MediaId> check) {
         mayLackCitations = check;
+        uncitedFiles.setRecoveryCheck(check);
     }
 
     /** Sets the callback for an event that cites an upload of this server. It runs during the append. */
@@ -172,6 +224,11 @@ public final class MediaService {
     /** Returns whether an event that is not erased gives a right to the file. */
     public boolean isCited(MediaId id) {
         return index.hasVerifiedCitation(id);
+    }
+
+    /** Returns whether the file is a local user's upload that no event has ever cited. Ciphertext may name it. */
+    public boolean isUncitedUpload(MediaId id) {
+        return uncitedFiles.isUncitedUpload(id);
     }
 
     /** Returns whether a local user's event that is not erased gives a right to the file. */
@@ -246,6 +303,9 @@ public final class MediaService {
             }
             boolean isVerified = context.rights().needsNoOriginal(citation);
             index.putCitation(citation, isVerified);
+            if (isVerified) {
+                uncitedFiles.recordCitation(citation);
+            }
             if (context.files().findUploader(id) != null) {
                 citationListener.accept(id);
             }
@@ -259,6 +319,10 @@ public final class MediaService {
         for (MediaId id : FileReferences.findCitedFiles(formerBody.content())) {
             Citation citation = new Citation(id, room, position);
             boolean wasVerified = index.isVerified(citation);
+            if (wasVerified) {
+                // An earlier release has not recorded it.
+                uncitedFiles.recordCitation(citation);
+            }
             index.deleteCitation(citation);
             fetcher.failFetch(citation, "the event that cited the file is erased");
             // An upload whose uploader is unknown has no verified citation, but is on the disk.
@@ -275,19 +339,17 @@ public final class MediaService {
     }
 
     /** Completes as the first fetch that does not fail, or else as the last. */
-    private CompletableFuture<Boolean> fetchThroughAny(List<Citation> citations, String userId, long timeoutMillis) {
+    private static CompletableFuture<Boolean> awaitAnyFetch(List<CompletableFuture<Boolean>> fetches) {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         int[] failureCount = {0};
-        for (Citation citation : citations) {
-            var _ = fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, timeoutMillis)
-                    .whenComplete((stored, failure) -> {
-                        if (failure == null) {
-                            result.complete(stored);
-                        } else if (!(failure instanceof RemoteFailureException)
-                                || ++failureCount[0] == citations.size()) {
-                            result.completeExceptionally(failure);
-                        }
-                    });
+        for (CompletableFuture<Boolean> fetch : fetches) {
+            var _ = fetch.whenComplete((stored, failure) -> {
+                if (failure == null) {
+                    result.complete(stored);
+                } else if (!(failure instanceof RemoteFailureException) || ++failureCount[0] == fetches.size()) {
+                    result.completeExceptionally(failure);
+                }
+            });
         }
         return result;
     }

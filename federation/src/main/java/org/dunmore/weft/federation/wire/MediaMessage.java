@@ -8,7 +8,12 @@ public sealed interface MediaMessage {
     String FEATURE = "media";
 
     /** A file, and the event by which the requester has a right to it. */
-    record Reference(RoomId roomId, EventId eventId, MediaId mediaId) {}
+    record Reference(RoomId roomId, EventId eventId, MediaId mediaId) {
+        /** Returns the reference of a requester that knows only the file's ID. */
+        public static Reference createUncited(MediaId mediaId) {
+            return new Reference(new RoomId(EventId.ZERO), EventId.ZERO, mediaId);
+        }
+    }
 
     /** A message that is answered by one {@link Reply}. */
     sealed interface Request extends MediaMessage {

@@ -16,7 +16,6 @@ import org.dunmore.weft.server.client.appservice.ServiceApi;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.Counter;
 import org.dunmore.weft.server.client.common.RemoteQueries;
-import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.client.keys.KeysApi;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.client.pusher.PushApi;
@@ -54,7 +53,6 @@ import org.dunmore.weft.server.http.Router;
 public final class ClientApi {
     private final Router router = new Router();
     private final SessionRouter routes;
-    private final EncryptedUploads encryptedUploads;
     private final Accounts accounts;
     private final Profiles profiles;
     private final MembershipEndpoints membershipEndpoints;
@@ -141,7 +139,6 @@ public final class ClientApi {
                 this::getView);
         upgrades.addRoutes(routes);
         LevelEdits levelEdits = timeline.createLevelEdits(context.store());
-        encryptedUploads = new EncryptedUploads(context.time()::getMonotonicMillis);
         new SendEndpoints(
                         routes,
                         rooms,
@@ -150,7 +147,6 @@ public final class ClientApi {
                         aliases,
                         levelEdits,
                         keys.getCitations(),
-                        encryptedUploads,
                         this::getView)
                 .addRoutes();
         new LostChangeNotifier(
@@ -184,10 +180,6 @@ public final class ClientApi {
 
     public RoomView getView(Room room) {
         return timeline.getView(room);
-    }
-
-    public EncryptedUploads getEncryptedUploads() {
-        return encryptedUploads;
     }
 
     public SessionRouter getSessionRouter() {

@@ -21,7 +21,6 @@ import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
-import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -81,13 +80,13 @@ public final class MediaApi implements AutoCloseable {
         return archiver.getUnarchivedCount();
     }
 
-    public void addRoutes(SessionRouter routes, EncryptedUploads encryptedUploads) {
+    public void addRoutes(SessionRouter routes) {
         Router router = routes.getRouter();
         router.addAlias(LEGACY_PREFIX, "r0");
         router.addStreamingRoute(LEGACY_PREFIX + "/upload", request -> {
             Session session = routes.authenticateRequest(request);
             routes.admitWrite(session);
-            return uploads.openUpload(request, session, encryptedUploads);
+            return uploads.openUpload(request, session);
         });
         for (String prefix : List.of(PREFIX, LEGACY_PREFIX)) {
             router.addRoute("GET", prefix + "/config", request -> {
@@ -122,14 +121,17 @@ public final class MediaApi implements AutoCloseable {
         return recovery.getStatus().recovering() || recovery.mayLackEvents(null);
     }
 
-    /** Without a known uploader, no citation is verified until a peer supplies the manifest. */
+    /**
+     * An upload that no event has ever cited counts as cited, because ciphertext may name it. Without a known uploader, no
+     * citation is verified until a peer supplies the manifest.
+     */
     private boolean isCited(UploadLedger.Entry entry) {
         if (entry.isForward()) {
             return service.isForwarded(entry.id());
         }
         return entry.userId().equals(UploadLedger.UNKNOWN_UPLOADER)
                 ? service.hasCitation(entry.id())
-                : service.isCited(entry.id());
+                : service.isCited(entry.id()) || service.isUncitedUpload(entry.id());
     }
 
     private CompletableFuture<Response> downloadFile(Request request, Session session) {
@@ -159,6 +161,7 @@ public final class MediaApi implements AutoCloseable {
         long deadlineMillis = context.time().getMonotonicMillis() + timeoutMillis;
         return archiver.awaitReturn(id, timeoutMillis)
                 .thenCompose(_ -> service.openFile(
+                        request.getPathParameter("serverName"),
                         id,
                         session.userId(),
                         Math.max(0, deadlineMillis - context.time().getMonotonicMillis())))

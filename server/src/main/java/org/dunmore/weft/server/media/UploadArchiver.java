@@ -2,8 +2,10 @@ package org.dunmore.weft.server.media;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
@@ -16,7 +18,7 @@ import org.dunmore.weft.server.ServerContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the uploads of single-server rooms in the {@link UploadArchive}, as far as the {@link UploadBudget} permits. The others
+ * Keeps uncited uploads, and those of single-server rooms, in the {@link UploadArchive}, as far as the {@link UploadBudget} permits. The others
  * wait in {@link Table#UNARCHIVED_UPLOADS}. Use it on the event loop.
  */
 final class UploadArchiver {
@@ -24,6 +26,9 @@ final class UploadArchiver {
     private static final long IDLE_INTERVAL_MILLIS = 1000;
     private static final long SWEEP_INTERVAL_MILLIS = 3_600_000;
     private static final int SLICE_ENTRY_COUNT = 64;
+
+    /** A client cites an unencrypted upload within this time, so that only ciphertext is copied for being uncited. */
+    private static final long CITATION_DELAY_MILLIS = 10_000;
 
     private final ServerContext context;
     private final ReplicatedStore store;
@@ -33,6 +38,7 @@ final class UploadArchiver {
     private final UploadLedger ledger;
     private final MediaStore files;
     private final MediaService service;
+    private final Set<MediaId> newUploadIds = new HashSet<>();
     private int unarchivedCount;
     private long stepDelayMillis = IDLE_INTERVAL_MILLIS;
 
@@ -60,6 +66,13 @@ final class UploadArchiver {
         ledger.setChangeListener(id -> {
             if (ledger.findEntry(id) == null) {
                 archive.deleteUpload(id);
+            } else if (newUploadIds.add(id)) {
+                scheduleTask(
+                        () -> {
+                            newUploadIds.remove(id);
+                            reviewUpload(id);
+                        },
+                        CITATION_DELAY_MILLIS);
             }
             reviewUpload(id);
         });
@@ -111,7 +124,9 @@ final class UploadArchiver {
                 id,
                 !complete
                         && ledger.findEntry(id) != null
-                        && (archive.findHeader(id) != null || service.isCitedInSingleServerRoom(id)));
+                        && (archive.findHeader(id) != null
+                                || service.isCitedInSingleServerRoom(id)
+                                || (service.isUncitedUpload(id) && !newUploadIds.contains(id))));
         if (complete) {
             var _ = restorer.restoreIfMissing(id);
         }

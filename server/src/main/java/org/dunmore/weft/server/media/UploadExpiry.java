@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes the uploads that no event has cited within {@link #LIFETIME}. It counts sweeps, because the clock may step. */
+/** Deletes the uploads whose citations have been gone for {@link #LIFETIME}. It counts sweeps, because the clock may step. */
 record UploadExpiry(
         EventLoop eventLoop,
         UploadLedger ledger,

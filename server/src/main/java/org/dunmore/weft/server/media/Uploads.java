@@ -20,7 +20,6 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
-import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.http.BodySink;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
@@ -57,15 +56,14 @@ final class Uploads {
     }
 
     /** Throws {@link MatrixException} if the head of {@code request} already exceeds a limit. */
-    BodySink openUpload(Request request, Session session, EncryptedUploads encryptedUploads) {
+    BodySink openUpload(Request request, Session session) {
         String userId = session.userId();
         if (uploadCountsByUser.getOrDefault(userId, 0) >= MAX_CONCURRENT_UPLOADS_PER_USER) {
             throw MatrixException.createLimitExceededError(
                     "the user has " + MAX_CONCURRENT_UPLOADS_PER_USER + " unfinished uploads", BUSY_RETRY_MILLIS);
         }
         Upload upload = new Upload(
-                session,
-                encryptedUploads,
+                userId,
                 JsonFields.requireMaxBytes(
                         "Content-Type",
                         requireNonNullElse(request.findHeader("content-type"), ""),
@@ -80,8 +78,6 @@ final class Uploads {
     }
 
     private final class Upload implements BodySink {
-        private final Session session;
-        private final EncryptedUploads encryptedUploads;
         private final String userId;
         private final String contentType;
         private final String fileName;
@@ -93,10 +89,8 @@ final class Uploads {
         /** Belongs to the worker's thread. */
         private boolean lacksSpace;
 
-        Upload(Session session, EncryptedUploads encryptedUploads, String contentType, String fileName) {
-            this.session = session;
-            this.encryptedUploads = encryptedUploads;
-            userId = session.userId();
+        Upload(String userId, String contentType, String fileName) {
+            this.userId = userId;
             this.contentType = contentType;
             this.fileName = fileName;
         }
@@ -125,7 +119,6 @@ final class Uploads {
                         ledger.addEntry(new UploadLedger.Entry(
                                 id, userId, reservedBytes, context.time().getWallMillis(), 0));
                         String uri = "mxc://" + context.serverName() + "/" + id;
-                        encryptedUploads.recordUpload(session, contentType, fileName, uri);
                         return Response.fromJson(Map.of("content_uri", uri));
                     });
         }

@@ -43,6 +43,7 @@ class MediaTest extends FederationFixture {
         JsonClient bob = addSouth();
         String uri = uploadFile(alice, CONTENT);
         assertThat(downloadFile(alice, uri).body()).isEqualTo(CONTENT);
+        citeFile(alice, TrainingRun.createRoom(alice, "private"), uri);
         assertThat(downloadFile(bob, uri).statusCode()).isEqualTo(404);
         assertThat(downloadFile(federation.createClient("north", "invalid"), uri)
                         .statusCode())
@@ -96,6 +97,7 @@ class MediaTest extends FederationFixture {
     @Test
     void uriThatAReaderRepeatsFromAnOutsiderGivesNoRight() throws Exception {
         String uri = uploadFile(alice, CONTENT);
+        citeFile(alice, TrainingRun.createRoom(alice, "private"), uri);
         JsonClient carol = federation.registerUser("north", "carol");
         String carolId = carol.sendRequest("GET", "/account/whoami", null)
                 .path("user_id")

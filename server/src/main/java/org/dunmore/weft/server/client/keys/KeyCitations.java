@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
@@ -22,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class KeyCitations {
     private static final String PROPERTY = "org.dunmore.weft.pending_keys";
-    public static final String ENCRYPTED_TYPE = "m.room.encrypted";
+    public static final String ENCRYPTED_TYPE = EventTypes.ENCRYPTED;
     private static final int MAX_CACHED_SENDERS = 16_384;
     private static final long MAX_WAIT_MILLIS = 5000;
 

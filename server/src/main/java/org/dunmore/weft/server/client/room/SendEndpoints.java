@@ -20,7 +20,6 @@ import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.keys.EncryptedRooms;
-import org.dunmore.weft.server.client.keys.EncryptedUploads;
 import org.dunmore.weft.server.client.keys.KeyCitations;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.http.MatrixException;
@@ -42,7 +41,6 @@ public final class SendEndpoints {
     private final Aliases aliases;
     private final LevelEdits levelEdits;
     private final KeyCitations keyCitations;
-    private final EncryptedUploads encryptedUploads;
     private final Function<Room, RoomView> views;
 
     public SendEndpoints(
@@ -53,7 +51,6 @@ public final class SendEndpoints {
             Aliases aliases,
             LevelEdits levelEdits,
             KeyCitations keyCitations,
-            EncryptedUploads encryptedUploads,
             Function<Room, RoomView> views) {
         this.routes = routes;
         this.rooms = rooms;
@@ -62,7 +59,6 @@ public final class SendEndpoints {
         this.aliases = aliases;
         this.levelEdits = levelEdits;
         this.keyCitations = keyCitations;
-        this.encryptedUploads = encryptedUploads;
         this.views = views;
     }
 
@@ -111,8 +107,6 @@ public final class SendEndpoints {
                     requireRedactionRight(room.getId(), session.userId(), content.getString("redacts"));
                 }
                 RelationRules.validateRelation(views.apply(room), session.userId(), type, content.object());
-                encryptedUploads.removePlainUploads(session, type, content.object());
-                encryptedUploads.addCitations(session, type, content.object());
                 keyCitations.addCitations(room, session.userId(), type, content.object());
                 return rooms.authorEvent(room, session.userId(), type, null, content.object());
             });
@@ -177,7 +171,6 @@ public final class SendEndpoints {
                     JsonFields content = JsonFields.parseBody(request);
                     // A client that edits the content of a copy returns this property too.
                     content.object().remove(CopyMark.PROPERTY);
-                    encryptedUploads.removePlainUploads(session, type, content.object());
                     if (type.equals(EventTypes.POWER_LEVELS)) {
                         PowerLevels levels = room.getCurrentState().getPowerLevels();
                         removeCreators(content.object(), user -> levels.getUserLevel(user) == PowerLevels.INFINITE);
