@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Invites of a user whose server is in the directory, but has not connected. */
 class InviteeReleaseTest {
@@ -25,24 +26,26 @@ class InviteeReleaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, true, 12", "true, false, 12", "false, true, org.dunmore.weft.2"})
-    void newRoomHasAVersionThatTheServerSupports(boolean isEarlierRelease, boolean isDirect, String expectedVersion) {
+    @CsvSource({"true, true, 12", "true, false, org.dunmore.weft.2", "false, true, org.dunmore.weft.2"})
+    void onlyADirectChatGetsAVersionThatCanLoseBans(
+            boolean isEarlierRelease, boolean isDirect, String expectedVersion) {
         makePeerReachable(isEarlierRelease);
 
         assertVersionOfNewRoom(isDirect, expectedVersion);
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 12", "false, org.dunmore.weft.2"})
-    void onlyADirectChatWithAnUnreachableServerGetsVersion12(boolean isDirect, String expectedVersion) {
-        assertVersionOfNewRoom(isDirect, expectedVersion);
+    @ValueSource(booleans = {true, false})
+    void serverWhoseReleaseIsUnknownCountsAsCurrent(boolean isDirect) {
+        assertVersionOfNewRoom(isDirect, "org.dunmore.weft.2");
     }
 
     @Test
-    void newRoomHasTheNewestVersionOfThePreviousRelease() {
+    void directChatHasTheNewestVersionOfItsInviteesServer() {
         server.gateway.peerStatuses =
                 List.of(new PeerStatus("b.test", null, true, 1, -1, "", List.of(RoomVersion.WEFT_2), Release.CURRENT));
-        assertVersionOfNewRoom(false, "org.dunmore.weft.1");
+        assertVersionOfNewRoom(true, "org.dunmore.weft.1");
+        assertVersionOfNewRoom(false, "org.dunmore.weft.2");
     }
 
     @Test

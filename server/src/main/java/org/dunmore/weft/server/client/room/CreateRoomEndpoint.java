@@ -99,7 +99,10 @@ public final class CreateRoomEndpoint {
         boolean federated = StateChangeParser.isFederated(events.getFirst());
         RoomVersion version = requireNonNull(RoomVersion.findVersion(
                 Contents.parseContent(events.getFirst()).path("room_version").stringValue()));
-        events.forEach(event -> validateEvent(event, alias, federated, version));
+        // Unless the request names a version, an outdated server does not fail it: its users can join after its
+        // upgrade.
+        RoomVersion requiredVersion = body.findString("room_version") == null ? RoomVersion.MATRIX_12 : version;
+        events.forEach(event -> validateEvent(event, alias, federated, requiredVersion));
         routes.admitBulkEvents(session, events.size() - ORDINARY_EVENT_COUNT);
 
         Room room = storeRoom(context, memberships, events);

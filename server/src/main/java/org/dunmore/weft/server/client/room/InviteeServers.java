@@ -55,16 +55,18 @@ final class InviteeServers {
         return result;
     }
 
-    /** Returns the newest version up to the default that every invitee's server supports. A direct chat is of no use without its invitee, so it gets version 12 also if that user's release is unknown. */
+    /**
+     * Returns the newest version up to the default that no invitee's server has said that it lacks. The versions before {@code WEFT_2}
+     * can lose bans, so only a direct chat, which is of no use without its invitee, is lowered to one of them.
+     */
     RoomVersion selectDefaultVersion(List<String> invitees, boolean isDirect) {
-        List<PeerStatus> peers = streamPeers(invitees).toList();
-        if (isDirect && invitees.size() == 1 && !peers.stream().allMatch(PeerStatus::releaseKnown)) {
-            return RoomVersion.MATRIX_12;
-        }
-        Set<RoomVersion> versions =
-                EnumSet.range(RoomVersion.MATRIX_12, context.config().client().defaultRoomVersion());
-        peers.forEach(peer -> versions.removeAll(peer.missingRoomVersions()));
-        return Collections.max(versions);
+        RoomVersion defaultVersion = context.config().client().defaultRoomVersion();
+        RoomVersion minVersion = isDirect && invitees.size() == 1
+                ? RoomVersion.MATRIX_12
+                : Collections.min(List.of(RoomVersion.WEFT_2, defaultVersion));
+        Set<RoomVersion> versions = EnumSet.range(minVersion, defaultVersion);
+        streamPeers(invitees).forEach(peer -> versions.removeAll(peer.missingRoomVersions()));
+        return versions.isEmpty() ? minVersion : Collections.max(versions);
     }
 
     /** Refuses an invite of {@code userId} that the user could neither accept nor decline. */
@@ -75,7 +77,7 @@ final class InviteeServers {
                     400,
                     "M_UNSUPPORTED_ROOM_VERSION",
                     "the server of " + userId + " does not support the room version " + version.getIdentifier()
-                            + " until its upgrade; invite the user when you create a room, or use an earlier room_version");
+                            + " until its upgrade; invite the user to a direct chat, or create a room with an earlier room_version");
         }
     }
 
