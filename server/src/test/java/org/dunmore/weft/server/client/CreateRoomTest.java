@@ -31,7 +31,8 @@ class CreateRoomTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             org.dunmore.weft.2 | {}
             org.dunmore.weft.2 | {'invite':['@bo:new.test']}
-            12                 | {'invite':['@bo:new.test','@cy:old.test']}
+            org.dunmore.weft.2 | {'invite':['@bo:new.test','@cy:old.test']}
+            12                 | {'invite':['@cy:old.test'],'is_direct':true}
             12                 | {'room_version':'12'}
             12                 | {'creation_content':{'room_version':'12'}}
             org.dunmore.weft.2 | {'creation_content':{'room_version':'1'}}
