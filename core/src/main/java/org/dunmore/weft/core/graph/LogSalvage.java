@@ -257,7 +257,7 @@ public final class LogSalvage implements RowContext {
                     : body.sender();
             ServerCertificate origin = findOrigin(row, sender, roomId);
             if (sender.isEmpty()
-                    ? lacksSender
+                    ? lacksSender || (origin != null && !hasSubstituteRoomId)
                     : hasSubstituteRoomId || (origin != null && Identifiers.isUserOfServer(sender, origin.name()))) {
                 // An event that lacks its sender or its room is not imported, so any origin can substitute for a lost
                 // one.

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -29,6 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Which servers have users in a room, by its current state. Updated by difference on each call. */
 public final class RoomServers {
+    /** Bounds the rows that {@link #findLastPositionOfDroppedServer} reads for a peer's request. */
+    private static final int MAX_SKIPPED_MERGE_COUNT = 1024;
+
     private static final int MAX_RECENT_ENDS_OF_JOINS = 16;
 
     private final Room room;
@@ -151,7 +155,8 @@ public final class RoomServers {
 
     /**
      * Returns the position of the last event of {@code serverName} if it was joined at that event and the current state has
-     * neither a join of that server nor the end of one, because resolution has dropped them. Otherwise returns -1.
+     * neither a join of that server nor the end of one, because resolution has dropped them. Otherwise returns -1. It skips
+     * the merge and erasure events that the server wrote after it had learned that. Their past grants no read right.
      */
     public int findLastPositionOfDroppedServer(String serverName) {
         Branch branch = isJoined(serverName) ? null : findLatestBranch(serverName);
@@ -159,15 +164,22 @@ public final class RoomServers {
             return -1;
         }
         StoredEvent head = room.getEvent(branch.getHeadPosition());
-        if (head.isMerge()) {
-            return hasJoinedUser(room.getState(head.getFrontierBefore()), serverName) ? head.getPosition() : -1;
+        if (head.isMerge() && hasJoinedUser(room.getState(head.getFrontierBefore()), serverName)) {
+            return head.getPosition();
         }
-        return head.isAccepted()
-                        && Stream.of(head.getFrontierBefore(), head.getFrontierAfter())
+        return Stream.iterate(
+                        head,
+                        Objects::nonNull,
+                        event -> event.getSequence() > 1 ? room.getEvent(event.getParentPositions()[0]) : null)
+                .limit(MAX_SKIPPED_MERGE_COUNT)
+                .filter(event -> !event.isMerge())
+                .findFirst()
+                .filter(event -> event.isAccepted()
+                        && Stream.of(event.getFrontierBefore(), event.getFrontierAfter())
                                 .anyMatch(frontier ->
-                                        room.getState(frontier).getMembership(head.getSender()) == Membership.JOIN)
-                ? head.getPosition()
-                : -1;
+                                        room.getState(frontier).getMembership(event.getSender()) == Membership.JOIN))
+                .map(StoredEvent::getPosition)
+                .orElse(-1);
     }
 
     /** Returns whether {@code serverName} is not joined, and a user of it is banned or its last join was ended by a kick. */

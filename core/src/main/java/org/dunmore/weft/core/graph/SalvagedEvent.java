@@ -13,6 +13,7 @@ import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventCodec;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.EventTypes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,14 @@ public record SalvagedEvent(
 
     /** Returns whether no readable row named the sender, so that the event does not match its ID. */
     public boolean lacksSender() {
-        return event.body().sender().isEmpty() && !event.body().type().equals(EventBody.MERGE.type());
+        EventBody body = event.body();
+        if (!body.isMerge() || body.type().equals(EventBody.MERGE.type())) {
+            return false;
+        }
+        // An erasure event has no sender, but a user can send an event of that type.
+        return !body.type().equals(EventTypes.ERASURE)
+                || body.isState()
+                || (!event.getCitedIds().contains(EventId.ZERO) && !matchesId(event, new EventCodec()));
     }
 
     public SalvagedEvent replaceEvent(Event replacement) {

@@ -68,13 +68,14 @@ final class RoomLister {
                 entries.add(new ListedRoom(room.getId(), branch.getHeadId(), getNewestTips(room, branch)));
             } else {
                 cost += REMOVAL_SEARCH_COST;
-                int position = room.getServers().findRemovalPosition(peerName);
-                if (position >= 0) {
-                    entries.add(new ListedRoom(
-                            room.getId(), null, List.of(room.getEvent(position).getId())));
-                } else if (room.getServers().findLastPositionOfDroppedServer(peerName) >= 0) {
+                int droppedPosition = room.getServers().findLastPositionOfDroppedServer(peerName);
+                int position = Math.max(droppedPosition, room.getServers().findRemovalPosition(peerName));
+                if (droppedPosition == branch.getHeadPosition()) {
                     // Once the peer holds its own events, its announcement shows what has dropped its join.
                     entries.add(new ListedRoom(room.getId(), branch.getHeadId(), List.of()));
+                } else if (position >= 0) {
+                    entries.add(new ListedRoom(
+                            room.getId(), null, List.of(room.getEvent(position).getId())));
                 }
             }
         }

@@ -84,6 +84,7 @@ public final class SalvageImporter {
             RoomRecovery recovery,
             BooleanSupplier storageAvailable,
             Archive archive) {
+        SalvagedEvents.returnMisplacedEvents(context.store());
         SalvageImporter importer = new SalvageImporter(context, replicator, recovery, storageAvailable, archive);
         if (!importer.unvisitedRoomIds.isEmpty()) {
             recovery.setSalvageImporter(importer);

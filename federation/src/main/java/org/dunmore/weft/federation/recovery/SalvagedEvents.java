@@ -10,6 +10,7 @@ import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Compression;
 import org.dunmore.weft.core.crypto.ServerCertificate;
 import org.dunmore.weft.core.crypto.ServerIdentity;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.LogSalvage;
 import org.dunmore.weft.core.graph.Pack;
@@ -79,6 +80,30 @@ public final class SalvagedEvents {
         return eventCount[0];
     }
 
+    /** Data format 7 kept intact erasure events under a substitute room ID. Moves them to their rooms. */
+    static void returnMisplacedEvents(KeyValueStore store) {
+        for (RoomId storedId : listRoomIds(store)) {
+            for (byte[] key = findNextKey(store, storedId, null);
+                    key != null;
+                    key = findNextKey(store, storedId, key)) {
+                List<SalvagedEvent> events = readChunk(store, key);
+                EventId reference = events.getFirst().event().roomReference();
+                if (reference.equals(EventId.ZERO) || reference.equals(storedId.createEventId())) {
+                    break;
+                }
+                List<SalvagedEvent> intactEvents =
+                        events.stream().filter(event -> !event.lacksSender()).toList();
+                if (!intactEvents.isEmpty()) {
+                    appendChunk(store, new RoomId(reference), intactEvents);
+                    writeChunk(
+                            store,
+                            key,
+                            events.stream().filter(SalvagedEvent::lacksSender).toList());
+                }
+            }
+        }
+    }
+
     static List<RoomId> listRoomIds(KeyValueStore store) {
         List<RoomId> roomIds = new ArrayList<>();
         byte[] endKey = {(byte) (Table.SALVAGED_EVENTS.createKey()[0] + 1)};
@@ -138,7 +163,7 @@ public final class SalvagedEvents {
         return eventCount[0];
     }
 
-    static void appendChunk(KeyValueStore store, RoomId roomId, List<SalvagedEvent> events) {
+    public static void appendChunk(KeyValueStore store, RoomId roomId, List<SalvagedEvent> events) {
         Integer lastIndex =
                 store.findLast(createKey(roomId, 0), createKey(roomId, Integer.MAX_VALUE), (key, _) -> readIndex(key));
         writeChunk(store, createKey(roomId, lastIndex == null ? 0 : lastIndex + 1), events);
