@@ -357,6 +357,85 @@ class ApplicationServiceTest {
         bridge.post(PING_PATH, "{}").assertError(502, "M_CONNECTION_FAILED");
     }
 
+    @Test
+    void aliasGivesOnlyTheEventsThatArriveWhileItExists() throws InterruptedException {
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        serviceStatus = 503;
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        takeAttempt();
+        amal.sendText(roomId, "before").assertOk();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        bridge.put("/directory/room/#sms_1:a.test" + AS_PHONE, "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        amal.sendText(roomId, "during").assertOk();
+        bridge.delete("/directory/room/#sms_1:a.test" + AS_PHONE, "").assertOk();
+        amal.sendText(roomId, "after").assertOk();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        bridge.put("/directory/room/#sms_1:a.test" + AS_PHONE, "{'room_id':'" + roomId + "'}")
+                .assertOk();
+        ApiFixture.runOnLoop(server::restartServer);
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last"))
+                .filteredOn(text -> !text.equals("m.room.member"))
+                .containsExactly("during", "last");
+    }
+
+    @Test
+    void textWaitsForTheRestOfItsGapButNotForAMereClaim() throws InterruptedException {
+        ApiFixture.runOnLoop(() -> server.gateway.pendingEventCount = 1);
+        String eventId = amal.sendText(roomId, "secret").getString("event_id");
+        ApiFixture.awaitScheduledTasks(1000);
+        amal.put("/rooms/" + roomId + "/redact/" + eventId + "/1", "{}").assertOk();
+        amal.sendText(roomId, "last").assertOk();
+        for (int step = 0; step < 100 && attempts.isEmpty(); step++) {
+            ApiFixture.runOnLoop(() -> server.nowMillis += 20_000);
+            ApiFixture.awaitScheduledTasks(300);
+        }
+
+        assertThat(takeTextsUntil("last")).containsExactly("m.room.message", "m.room.redaction", "last");
+    }
+
+    @Test
+    void laggingServiceGetsTheOtherSideOfASplitAfterItsUserHasLeft() throws InterruptedException {
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        joinRemoteUser();
+        bridge.post("/join/" + roomId + AS_PHONE, "{}").assertOk();
+        takeTextsUntil(amal, "split");
+        openTransaction(amal, "outage");
+        cy.sendText(roomId, "other side").assertOk();
+        server.pullFrom(remoteServer, roomId);
+        registerUser("sms_2").assertOk();
+        bridge.post("/join/" + roomId + "?user_id=@sms_2:a.test", "{}").assertOk();
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        serviceStatus = 200;
+
+        assertThat(takeTextsUntil(amal, "last")).contains("other side");
+    }
+
+    @Test
+    void backlogOutlastsARestartAfterAMergeHasCanceledTheJoin() throws InterruptedException {
+        String otherId = cy.createRoom("{'preset':'public_chat'}");
+        server.pullFrom(remoteServer, otherId);
+        amal.joinRoom(otherId).assertOk();
+        remoteServer.pullFrom(server, otherId);
+        cy.put("/rooms/" + otherId + "/state/m.room.join_rules", "{'join_rule':'invite'}")
+                .assertOk();
+        openTransaction(amal, "outage");
+        bridge.post("/join/" + otherId + AS_PHONE, "{}").assertOk();
+        amal.sendText(otherId, "while joined").assertOk();
+        server.pullFrom(remoteServer, otherId);
+        ApiFixture.runOnLoop(server::restartServer);
+        serviceStatus = 200;
+        takeTextsUntil("outage");
+
+        assertThat(takeAcceptedAttempt().events)
+                .extracting(event -> event.at("/content/body").stringValue(""))
+                .contains("while joined");
+    }
+
     private void registerService(ApiFixture fixture, String serviceId) {
         fixture.applicationServices = List.of(new ApplicationService(
                 serviceId,

@@ -367,6 +367,30 @@ class PushTest {
         }
     }
 
+    @Test
+    void mentionIsPushedWhenAMergeCancelsTheKickOfItsTarget() throws InterruptedException {
+        User owner = remoteServer.registerUser("owner");
+        String otherId = owner.createRoom(
+                "{'preset':'public_chat','power_level_content_override':{'users':{'@amal:a.test':50}}}");
+        server.pullFrom(remoteServer, otherId);
+        amal.joinRoom(otherId).assertOk();
+        bo.joinRoom(otherId).assertOk();
+        remoteServer.pullFrom(server, otherId);
+        owner.put("/rooms/" + otherId + "/state/m.room.power_levels", "{'users':{}}")
+                .assertOk();
+        amal.changeMembership(otherId, "kick", bo.id).assertOk();
+        String eventId = amal.put(
+                        "/rooms/" + otherId + "/send/m.room.message/1",
+                        "{'msgtype':'m.text','body':'x','m.mentions':{'user_ids':['@bo:a.test']}}")
+                .getString("event_id");
+        ApiFixture.awaitScheduledTasks(500);
+        ApiFixture.runOnLoop(server::restartServer);
+
+        server.pullFrom(remoteServer, otherId);
+
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+    }
+
     private Reply setPusher(User user, String path, String dataProperties) {
         return user.post(
                 "/pushers/set",

@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client.appservice;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,12 +22,13 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which events concern one service. */
+/** Decides which events concern one service, by its right when each arrived, however late it is sent. */
 final class EventSelector {
     private static final int MAX_CACHED_ROOMS = 4096;
 
@@ -35,15 +38,20 @@ final class EventSelector {
     private final Function<Room, RoomView> views;
     private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
-    /** The service's users who have had a member event in a room, up to {@code state}. */
+    private final AliasRanges aliasRanges;
+    private final ServerLogGate serverLog;
+
+    /** The service's users who have had a member event in a room, also one that a merge has dropped. */
     private static final class Members {
         final SequencedSet<String> userIds = new LinkedHashSet<>();
-        RoomState state = RoomState.EMPTY;
-        int frontier = StateGraph.EMPTY_FRONTIER;
 
-        /** The joined user with the earliest join, or else the user who has left last. */
-        @Nullable
-        String readerId;
+        /** The positions in the log of each user's first join, of the member event that ends it, of the next join, and so on. */
+        final Map<String, IntList> joinBoundsByUser = new HashMap<>();
+
+        /** The number of the room's state events that have been read. */
+        int eventCount;
+
+        int lastEventPosition;
     }
 
     EventSelector(
@@ -55,6 +63,8 @@ final class EventSelector {
         this.service = service;
         serverName = context.serverName();
         this.aliasFinder = aliasFinder;
+        aliasRanges = new AliasRanges(context.store(), service);
+        serverLog = context.gateway().getServerLog();
         context.rooms().addDeletionListener(membersByRoom::remove);
     }
 
@@ -65,32 +75,69 @@ final class EventSelector {
     /** Returns the test for the events of {@code room}, which is valid until the next append, or null if none can pass it. */
     @Nullable
     BiPredicate<StoredEvent, EventBody> createFilter(Room room) {
-        if (service.rooms().containsId(room.getId().toString())
-                || (!service.aliases().patterns().isEmpty()
-                        && aliasFinder.apply(room.getId()).stream().anyMatch(service.aliases()::containsId))) {
+        if (service.rooms().containsId(room.getId().toString())) {
             return (_, _) -> true;
         }
+        IntList aliasBounds = updateAliasBounds(room);
         Members members = updateMembers(room);
-        if (members.userIds.isEmpty()) {
+        if (members.userIds.isEmpty() && aliasBounds.isEmpty()) {
             return null;
         }
-        IntPredicate isReadable = createReaderTest(views.apply(room), members.readerId);
+        IntPredicate isReadable = createReaderTest(views.apply(room), members);
         Map<Integer, Boolean> resultsByFrontier = new HashMap<>();
         Function<Integer, Boolean> hasJoinedUser = frontier -> hasJoinedUser(room, frontier, members.userIds);
-        return (event, body) -> isReadable.test(event.getPosition())
+        return (event, body) -> AliasRanges.containsPosition(aliasBounds, event.getPosition())
                 || ownsUser(body.sender())
                 || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
-                || resultsByFrontier.computeIfAbsent(event.getFrontierBefore(), hasJoinedUser);
+                || resultsByFrontier.computeIfAbsent(event.getFrontierBefore(), hasJoinedUser)
+                || isReadable.test(event.getPosition());
     }
 
-    /** Accepts what a client of {@code readerId} gets after its join. That includes events which are concurrent with the join. */
-    private static IntPredicate createReaderTest(RoomView view, @Nullable String readerId) {
-        ReadAccess access = readerId == null ? null : view.getAccess(readerId).extendToLogPrefix();
-        StateEvent join = access == null ? null : access.findLatestJoin();
-        return access == null || join == null
-                ? _ -> false
-                : position ->
-                        position >= join.getPosition() && position < access.getEndPosition() && access.canSee(position);
+    /** An upgrade moves the aliases, and the service then still follows the old room, whose events can arrive later. */
+    private IntList updateAliasBounds(Room room) {
+        if (service.aliases().patterns().isEmpty()) {
+            return IntList.of();
+        }
+        if (aliasRanges.matchesAny(aliasFinder.apply(room.getId()))) {
+            aliasRanges.adoptAlias(room);
+        } else if (!serverLog.mayLackRows()
+                && room.getStateGraph().listEventsOfKey("m.room.tombstone", "").isEmpty()) {
+            aliasRanges.setFollowed(room, false, room.getLength());
+        }
+        return aliasRanges.listBounds(room);
+    }
+
+    /** Accepts what arrived while a user was joined, and that user's client gets. That includes events which are concurrent with the join. */
+    private static IntPredicate createReaderTest(RoomView view, Members members) {
+        Map<String, ReadAccess> accessByUser = new HashMap<>();
+        RoomState state = view.getRoom().getCurrentState();
+        // A long history before the first join or after the last leave costs no pass over the users.
+        int startPosition = members.joinBoundsByUser.values().stream()
+                .mapToInt(bounds -> bounds.getInt(0))
+                .min()
+                .orElse(Integer.MAX_VALUE);
+        int endPosition = members.userIds.stream().anyMatch(userId -> state.getMembership(userId) == Membership.JOIN)
+                ? Integer.MAX_VALUE
+                : members.lastEventPosition;
+        return position -> position >= startPosition
+                && position < endPosition
+                && members.joinBoundsByUser.entrySet().stream()
+                        .filter(entry -> entry.getValue().getInt(0) <= position)
+                        .anyMatch(entry -> {
+                            String userId = entry.getKey();
+                            boolean wasJoined = AliasRanges.containsPosition(entry.getValue(), position);
+                            // The member event that ends a join in the log may have lost its merge.
+                            if (!wasJoined && state.getMembership(userId) != Membership.JOIN) {
+                                return false;
+                            }
+                            ReadAccess access = accessByUser.computeIfAbsent(
+                                    userId, _ -> view.getAccess(userId).extendToLogPrefix());
+                            StateEvent join = access.findLatestJoin();
+                            return join != null
+                                    && (wasJoined || position >= join.getPosition())
+                                    && position < access.getEndPosition()
+                                    && access.canSee(position);
+                        });
     }
 
     /** Covers the memberships that have ended while the service was down. */
@@ -108,32 +155,19 @@ final class EventSelector {
 
     private Members updateMembers(Room room) {
         Members members = membersByRoom.computeIfAbsent(room, _ -> new Members());
-        if (members.frontier != room.getCurrentFrontier()) {
-            RoomState state = room.getCurrentState();
-            state.forEachDifference(members.state, (_, event) -> {
-                if (event != null && event.getType().equals(EventTypes.MEMBER) && ownsUser(event.getStateKey())) {
-                    members.userIds.add(event.getStateKey());
-                    members.readerId = selectReader(views.apply(room), members.readerId, event.getStateKey());
+        StateGraph graph = room.getStateGraph();
+        while (members.eventCount < graph.getCommittedEventCount()) {
+            StateEvent event = graph.getEvent(members.eventCount++);
+            if (event.getType().equals(EventTypes.MEMBER) && ownsUser(event.getStateKey())) {
+                members.userIds.add(event.getStateKey());
+                members.lastEventPosition = event.getPosition();
+                IntList bounds = members.joinBoundsByUser.getOrDefault(event.getStateKey(), new IntArrayList(2));
+                if ((event.getMembership() == Membership.JOIN) == (bounds.size() % 2 == 0)) {
+                    bounds.add(event.getPosition());
+                    members.joinBoundsByUser.put(event.getStateKey(), bounds);
                 }
-            });
-            members.state = state;
-            members.frontier = room.getCurrentFrontier();
-            if (members.readerId != null && state.getMembership(members.readerId) != Membership.JOIN) {
-                members.userIds.forEach(
-                        userId -> members.readerId = selectReader(views.apply(room), members.readerId, userId));
             }
         }
         return members;
-    }
-
-    private static String selectReader(RoomView view, @Nullable String readerId, String candidateId) {
-        return readerId == null || rankReader(view.getAccess(candidateId)) > rankReader(view.getAccess(readerId))
-                ? candidateId
-                : readerId;
-    }
-
-    private static long rankReader(ReadAccess access) {
-        StateEvent join = access.findLatestJoin();
-        return join == null ? -1 : access.isJoined() ? Long.MAX_VALUE - join.getPosition() : access.getEndPosition();
     }
 }

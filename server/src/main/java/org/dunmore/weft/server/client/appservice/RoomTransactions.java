@@ -35,6 +35,7 @@ final class RoomTransactions {
     private final EventSelector selector;
     private final InviteTransactions invites;
     private final AcknowledgedTips tips;
+    private final GapWaits gapWaits;
     private final TransactionCursors logCursors;
     private final TransactionCursors retractionCursors;
 
@@ -48,6 +49,7 @@ final class RoomTransactions {
         this.timeline = timeline;
         this.selector = selector;
         this.invites = invites;
+        gapWaits = new GapWaits(context);
         tips = new AcknowledgedTips(context, service);
         // With tips, the service is not new: the cursors were lost.
         logCursors = new TransactionCursors(
@@ -72,7 +74,9 @@ final class RoomTransactions {
 
         @Override
         public boolean isBlocked() {
-            return !room.isDeleted() && transactions.isReturning(room);
+            return !room.isDeleted()
+                    && (transactions.isReturning(room)
+                            || (!hasOpenTransaction() && transactions.gapWaits.pollGap(room)));
         }
 
         @Override

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.RemoteQueries;
@@ -40,6 +42,23 @@ public final class ServiceAliases {
                 throw MatrixException.createExclusiveError("alias " + alias + " is reserved for " + service);
             }
         }
+    }
+
+    /** Call it before the {@code aliases} of {@code room} change. */
+    public void adoptAliases(Room room, List<String> aliases) {
+        streamRanges().filter(ranges -> ranges.matchesAny(aliases)).forEach(ranges -> ranges.adoptAlias(room));
+    }
+
+    /** Call it when a request has added or deleted {@code alias}, with the remaining {@code aliases} of {@code room}. */
+    public void recordChange(Room room, String alias, List<String> aliases) {
+        streamRanges()
+                .filter(ranges -> ranges.matchesAny(List.of(alias)))
+                .forEach(ranges -> ranges.setFollowed(room, ranges.matchesAny(aliases), room.getLength()));
+    }
+
+    private Stream<AliasRanges> streamRanges() {
+        return context.config().client().applicationServices().stream()
+                .map(service -> new AliasRanges(context.store(), service));
     }
 
     /** Completes when the services whose namespace has the unknown {@code alias} have answered, and fails if one has not. */

@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.push;
 
 import java.util.List;
+import java.util.function.Function;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -38,10 +39,16 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
 
     /** Returns null unless clients get the event at {@code position} unredacted. */
     public static @Nullable PushEvent readEvent(RoomView view, int position) {
+        return readEvent(view, position, ShownEvent::localBody);
+    }
+
+    /** With {@link ShownEvent#body} as {@code bodyReader}, it fetches an evicted content. */
+    public static @Nullable PushEvent readEvent(
+            RoomView view, int position, Function<ShownEvent, EventBody> bodyReader) {
         StoredEvent event = view.getRoom().getEvent(position);
         ShownEvent shown =
                 event.isAccepted() && !event.isMerge() ? view.showEvent(position, view.createDependencies()) : null;
-        return shown == null || shown.redaction() != null ? null : fromEvent(view, event, shown.localBody());
+        return shown == null || shown.redaction() != null ? null : fromEvent(view, event, bodyReader.apply(shown));
     }
 
     /** {@code strippedState} ends with the invite. */

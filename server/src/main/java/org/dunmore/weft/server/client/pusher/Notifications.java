@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.function.Function;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
@@ -12,6 +13,7 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.push.PushActions;
@@ -46,10 +48,14 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
                         position);
     }
 
-    /** Returns null if the event is now redacted or muted, or the user has left. */
+    /**
+     * Returns null if the event is now redacted or muted, or the user has left. With {@code fetchesContent}, it throws {@link
+     * EvictedContentException} while an evicted content is being fetched.
+     */
     @Nullable
-    ObjectNode renderRequest(Pusher pusher, RoomId roomId, EventId eventId) {
-        PushEvent event = findEvent(pusher.userId(), roomId, eventId);
+    ObjectNode renderRequest(Pusher pusher, RoomId roomId, EventId eventId, boolean fetchesContent) {
+        PushEvent event =
+                findEvent(pusher.userId(), roomId, eventId, fetchesContent ? ShownEvent::body : ShownEvent::localBody);
         if (event == null) {
             return null;
         }
@@ -57,7 +63,8 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
                 .getPushRules(pusher.userId())
                 .selectForRoom(roomId)
                 .evaluateRules(event, pusher.userId());
-        if (actions.outcome() == PushRules.Outcome.NONE) {
+        // A stub lacks the text that a rule has matched.
+        if (actions.outcome() == PushRules.Outcome.NONE && fetchesContent) {
             return null;
         }
         // Only the client can tell whether an encrypted message is urgent.
@@ -97,7 +104,8 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
         }
     }
 
-    private @Nullable PushEvent findEvent(String userId, RoomId roomId, EventId eventId) {
+    private @Nullable PushEvent findEvent(
+            String userId, RoomId roomId, EventId eventId, Function<ShownEvent, EventBody> bodyReader) {
         Room room = context.rooms().findRoom(roomId);
         int position = room == null ? -1 : room.findPosition(eventId);
         if (room == null || position < 0) {
@@ -115,6 +123,6 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
                 : access.isJoined()
                         && position > requireNonNull(access.findLatestJoin()).getPosition()
                         && access.canSee(position);
-        return isDue ? PushEvent.readEvent(view, position) : null;
+        return isDue ? PushEvent.readEvent(view, position, bodyReader) : null;
     }
 }

@@ -33,7 +33,14 @@ public final class PushApi {
         context.feed()
                 .addConsumer(
                         "push",
-                        new PushScanner(timeline, context.gateway().getServerLog(), pushers, sender, invites, gaps));
+                        new PushScanner(
+                                timeline,
+                                context.gateway().getServerLog(),
+                                pushers,
+                                sender,
+                                invites,
+                                gaps,
+                                new SkippedEvents(context.store())));
         context.eventLoop().execute(() -> {
             sender.resumeQueues();
             invites.startScanning();

@@ -2,6 +2,9 @@ package org.dunmore.weft.server.client.pusher;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
@@ -28,10 +31,14 @@ final class PushScanner implements FeedConsumer {
     private final InviteScanner invites;
     private final RoomGaps gaps;
     private final LiveEvents liveEvents;
+    private final SkippedEvents skippedEvents;
     private final Map<RoomId, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
-    /** The joined or invited users who have a pusher. */
-    private record Members(int frontier, List<String> userIds) {}
+    /**
+     * @param userIds the joined or invited users who have a pusher
+     * @param returnedIds the joined ones among them whose {@link SkippedEvents} have yet to be scanned
+     */
+    private record Members(int frontier, List<String> userIds, Deque<String> returnedIds) {}
 
     PushScanner(
             TimelineServices timeline,
@@ -39,7 +46,9 @@ final class PushScanner implements FeedConsumer {
             Pushers pushers,
             PushSender sender,
             InviteScanner invites,
-            RoomGaps gaps) {
+            RoomGaps gaps,
+            SkippedEvents skippedEvents) {
+        this.skippedEvents = skippedEvents;
         this.timeline = timeline;
         this.serverLog = serverLog;
         this.pushers = pushers;
@@ -53,7 +62,8 @@ final class PushScanner implements FeedConsumer {
 
     @Override
     public int consumeEvents(Room room, int startPosition, int endPosition) {
-        List<String> userIds = listMembers(room);
+        Members members = updateMembers(room, startPosition);
+        List<String> userIds = members.userIds;
         // After a data loss a room can return before its members' pushers. A long wait delays no pusher that has
         // returned.
         if (!serverLog.areRowsReady() || (userIds.isEmpty() && serverLog.mayLackRows())) {
@@ -62,6 +72,9 @@ final class PushScanner implements FeedConsumer {
         if (userIds.isEmpty()) {
             liveEvents.advanceCursor(room, endPosition);
             return endPosition;
+        }
+        if (!scanSkippedEvents(room, members.returnedIds, startPosition)) {
+            return startPosition;
         }
         liveEvents.advanceCursor(room, startPosition);
         if (gaps.isScanSlow(endPosition - startPosition)) {
@@ -100,6 +113,32 @@ final class PushScanner implements FeedConsumer {
         return position;
     }
 
+    /** Scans one slice of what was skipped before {@code endPosition} for {@code userIds}, and removes the finished ones. Returns whether none remains. */
+    private boolean scanSkippedEvents(Room room, Deque<String> userIds, int endPosition) {
+        long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
+        while (!userIds.isEmpty()) {
+            String userId = userIds.getFirst();
+            RoomView view = timeline.views().getView(room);
+            List<Recipient> recipients = createRecipients(view, List.of(userId));
+            int position = Math.max(
+                    skippedEvents.findStartPosition(room, userId),
+                    recipients.getFirst().getStartPosition());
+            while (position < endPosition) {
+                offerEvent(view, position++, recipients);
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    break;
+                }
+            }
+            recipients.getFirst().queueNotifications(sender, invites);
+            if (position < endPosition) {
+                skippedEvents.setStartPosition(room, userId, position);
+                return false;
+            }
+            skippedEvents.deleteStartPosition(room, userIds.removeFirst());
+        }
+        return true;
+    }
+
     /** Queues the highlights among the live events behind a gap. */
     private void scanLiveEvents(Room room, List<String> userIds) {
         IntList positions = liveEvents.takePositions(room, MAX_LIVE_EVENTS_PER_SLICE);
@@ -136,18 +175,28 @@ final class PushScanner implements FeedConsumer {
         }
     }
 
-    private List<String> listMembers(Room room) {
-        Members members = membersByRoom.get(room.getId());
-        if (members == null || members.frontier != room.getCurrentFrontier()) {
-            members = new Members(
-                    room.getCurrentFrontier(),
-                    pushers.getUserIds().stream()
-                            .filter(userId -> room.getStateGraph().namesUser(userId)
-                                    && List.of(Membership.JOIN, Membership.INVITE)
-                                            .contains(room.getCurrentState().getMembership(userId)))
-                            .toList());
-            membersByRoom.put(room.getId(), members);
+    /** Records that the events from {@code startPosition} on are skipped for the users who are not joined. */
+    private Members updateMembers(Room room, int startPosition) {
+        Members cached = membersByRoom.get(room.getId());
+        if (cached != null && cached.frontier == room.getCurrentFrontier()) {
+            return cached;
         }
-        return members.userIds;
+        Members members = new Members(room.getCurrentFrontier(), new ArrayList<>(), new ArrayDeque<>());
+        for (String userId : pushers.getUserIds()) {
+            if (room.getStateGraph().namesUser(userId)) {
+                Membership membership = room.getCurrentState().getMembership(userId);
+                boolean hasSkippedEvents = skippedEvents.findStartPosition(room, userId) >= 0;
+                if (membership == Membership.JOIN && hasSkippedEvents) {
+                    members.returnedIds.add(userId);
+                } else if (membership != Membership.JOIN && !hasSkippedEvents) {
+                    skippedEvents.setStartPosition(room, userId, startPosition);
+                }
+                if (membership == Membership.JOIN || membership == Membership.INVITE) {
+                    members.userIds.add(userId);
+                }
+            }
+        }
+        membersByRoom.put(room.getId(), members);
+        return members;
     }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.core.graph.EvictedContentException;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.federation.admission.Backoff;
 import org.dunmore.weft.server.ServerContext;
@@ -20,6 +21,10 @@ import tools.jackson.databind.node.ObjectNode;
 /** Sends the {@link PendingPushes}: one at a time for each pusher, whose rooms take turns, and each at least once. */
 final class PushSender {
     static final long POLL_MILLIS = 250;
+
+    /** After this time, an evicted event is pushed without its text. */
+    private static final long MAX_FETCH_MILLIS = 10_000;
+
     private static final long MIN_RETRY_MILLIS = 250;
     private static final long MAX_RETRY_MILLIS = 60_000;
 
@@ -81,6 +86,7 @@ final class PushSender {
         private @Nullable ReadCheck unfinishedCheck;
 
         private String checkedEventId = "";
+        private long fetchDeadlineMillis = Long.MAX_VALUE;
 
         PusherQueue(Pusher.Key key) {
             this.key = key;
@@ -146,9 +152,20 @@ final class PushSender {
                 scheduleTurn(0);
                 return;
             }
-            ObjectNode request = check != null && check.isRead()
-                    ? null
-                    : notifications.renderRequest(pusher, roomId, EventId.parse(eventId));
+            long now = context.time().getMonotonicMillis();
+            ObjectNode request;
+            try {
+                request = check != null && check.isRead()
+                        ? null
+                        : notifications.renderRequest(
+                                pusher, roomId, EventId.parse(eventId), now < fetchDeadlineMillis);
+            } catch (EvictedContentException _) {
+                fetchDeadlineMillis = Math.min(fetchDeadlineMillis, now + MAX_FETCH_MILLIS);
+                roomIds.addFirst(roomId);
+                scheduleTurn(POLL_MILLIS);
+                return;
+            }
+            fetchDeadlineMillis = Long.MAX_VALUE;
             if (request == null) {
                 pending.removeEvent(key, roomId, eventId, /* isSent= */ false);
                 scheduleTurn(0);

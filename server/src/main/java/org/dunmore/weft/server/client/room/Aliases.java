@@ -148,6 +148,7 @@ public final class Aliases {
 
     /** Points this server's aliases of {@code roomId} that match {@code filter} to {@code destinationId}, and returns them. */
     List<String> moveAliases(RoomId roomId, RoomId destinationId, Predicate<String> filter) {
+        adoptAliases(roomId);
         List<String> movedAliases = listAliases(roomId).stream().filter(filter).toList();
         for (String alias : movedAliases) {
             aliasesByRoom.delete(roomId.toString(), alias);
@@ -208,7 +209,7 @@ public final class Aliases {
         }
         Room room = rooms.getJoinedRoom(roomId, session.userId());
         aliasesByRoom.requireCountBelow(MAX_ALIASES_PER_ROOM, "aliases for a room", roomId.toString());
-        storeAlias(alias, room.getId(), session.userId());
+        changeAlias(roomId, alias, () -> storeAlias(alias, roomId, session.userId()));
         return Response.EMPTY_OBJECT;
     }
 
@@ -221,9 +222,30 @@ public final class Aliases {
             throw MatrixException.createForbiddenError(
                     "only its creator or a moderator of the room can delete an alias");
         }
-        aliases.delete(alias);
-        aliasesByRoom.delete(entry.get("room_id").stringValue(), alias);
+        RoomId roomId = RoomId.parse(entry.get("room_id").stringValue());
+        changeAlias(roomId, alias, () -> {
+            aliases.delete(alias);
+            aliasesByRoom.delete(roomId.toString(), alias);
+        });
         return Response.EMPTY_OBJECT;
+    }
+
+    /** Runs {@code change}, which adds or deletes {@code alias}, so that a service's right by it begins or ends now. */
+    private void changeAlias(RoomId roomId, String alias, Runnable change) {
+        Room room = adoptAliases(roomId);
+        change.run();
+        if (room != null) {
+            serviceAliases.recordChange(room, alias, listAliases(roomId));
+        }
+    }
+
+    /** Returns the room, if this server holds it. */
+    private @Nullable Room adoptAliases(RoomId roomId) {
+        Room room = context.rooms().findRoom(roomId);
+        if (room != null) {
+            serviceAliases.adoptAliases(room, listAliases(roomId));
+        }
+        return room;
     }
 
     private CompletableFuture<Void> awaitCreation(String alias) {
