@@ -155,6 +155,11 @@ public final class RoomRegistry {
         deletionListeners.forEach(listener -> listener.accept(room));
     }
 
+    public void deleteTombstone(RoomId roomId) {
+        store.delete(RoomTombstone.createKey(roomId));
+        reloadTombstone(roomId);
+    }
+
     /** Applies a change of the stored {@link RoomTombstone} of {@code roomId} to this server's copy, if it has one. */
     public void reloadTombstone(RoomId roomId) {
         Room room = roomsById.get(roomId);

@@ -13,16 +13,10 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Immutable rows that are in the server log while it has space, and otherwise only on this disk. Keys have no table prefix.
- * A replica can return a deleted row (see {@link LogRecord#isChunk}), which is dropped if this disk remembers the deletion.
- */
+/** Immutable rows that are in the server log while it has space, and otherwise only on this disk. Keys have no table prefix. */
 public final class ChunkTable {
     /** Leaves space in the log for events and accounts. */
     private static final long MAX_LOG_BYTES = 176L << 20;
-
-    /** The hash of a deleted key selects a slot, and replaces the hash in it. */
-    private static final int DELETION_SLOT_COUNT = 1 << 20;
 
     private final ReplicatedStore store;
     private final Table replicatedTable;
@@ -34,16 +28,9 @@ public final class ChunkTable {
         this.overflowTable = overflowTable;
     }
 
-    /** Registers a callback for the key of each row that the server log returns. */
+    /** Registers a callback for the key of each row that the server log returns or deletes. */
     public void addReturnListener(Consumer<byte[]> listener) {
-        store.addListener(replicatedTable, key -> {
-            long hash = hashKey(key);
-            if (Arrays.equals(store.get(createDeletionKey(hash)), encodeHash(hash))) {
-                store.delete(key);
-            } else {
-                listener.accept(removePrefix(key));
-            }
-        });
+        store.addListener(replicatedTable, key -> listener.accept(removePrefix(key)));
     }
 
     public byte @Nullable [] findRow(byte[] key) {
@@ -58,8 +45,6 @@ public final class ChunkTable {
     }
 
     public void deleteRow(byte[] key) {
-        long hash = hashKey(addPrefix(replicatedTable, key));
-        store.put(createDeletionKey(hash), encodeHash(hash));
         store.delete(addPrefix(replicatedTable, key));
         store.delete(addPrefix(overflowTable, key));
     }
@@ -83,22 +68,6 @@ public final class ChunkTable {
                         page -> !page.isEmpty(),
                         page -> page.size() < pageSize ? List.of() : listKeys(prefix, page.getLast(), pageSize))
                 .flatMap(List::stream);
-    }
-
-    private static long hashKey(byte[] key) {
-        return ByteReader.getLong(Sha256.hash(key), 0);
-    }
-
-    private static byte[] encodeHash(long hash) {
-        return new ByteWriter().writeLong(hash).toByteArray();
-    }
-
-    private static byte[] createDeletionKey(long hash) {
-        return Table.COUNTERS
-                .startKey()
-                .writeString("deleted")
-                .writeInt(Math.floorMod(hash, DELETION_SLOT_COUNT))
-                .toByteArray();
     }
 
     private static byte[] addPrefix(Table table, byte[] key) {

@@ -1,5 +1,9 @@
 package org.dunmore.weft.core.serverlog;
 
+import org.dunmore.weft.core.crypto.Sha256;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.EnumSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -14,8 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The version of each replicated row, by record ID. The values stay in their own tables. */
 public final class LogIndex {
-    /** The log keeps the records of this many of the latest deletions. */
+    /** The log keeps this many of the latest deletions. Older ones move to {@link Table#EXPIRED_DELETIONS}, on this disk alone. */
     static final int MAX_DELETION_COUNT = 65_536;
+
+    /** The deletions of these tables stay in the log, so that a credential remains revoked after the loss of this disk too. */
+    private static final Set<Table> CREDENTIAL_TABLES =
+            EnumSet.of(Table.DEVICES, Table.ACCESS_TOKENS, Table.REGISTRATION_TOKENS, Table.DEVICE_KEYS);
+
+    /** A larger log expires those too. A user's logouts could otherwise take it to the size at which replicas refuse every change. */
+    static final long MAX_BYTES_WITH_OLD_DELETIONS = 224L << 20;
 
     /** An upper bound on what a replica stores for a record beyond the encoded {@link LogRecord}. */
     private static final int RECORD_OVERHEAD_BYTES = 192;
@@ -175,9 +186,19 @@ public final class LogIndex {
         return value == null ? null : Entry.decodeEntry(value);
     }
 
+    /** Returns the entry of the row {@code key}, which may be an expired deletion. */
     @Nullable
     Entry findEntry(byte[] key) {
-        return findEntry(cipher.computeRecordId(key));
+        Entry entry = findEntry(cipher.computeRecordId(key));
+        byte[] expired = entry == null ? store.get(createExpiredKey(key)) : null;
+        return expired == null ? entry : Entry.decodeEntry(expired);
+    }
+
+    /** Returns the deletions that have left the log of {@code store}. */
+    static Stream<LogRecord> streamExpiredDeletions(KeyValueStore store) {
+        return store.streamKeys(Table.EXPIRED_DELETIONS.createKey())
+                .map(key -> readEntry(store, key))
+                .map(entry -> new LogRecord(entry.key, entry.version, null));
     }
 
     /** Adds the digests from {@code startId} up to but excluding {@code endId}, until {@code digests} has {@code maxCount}. */
@@ -190,6 +211,9 @@ public final class LogIndex {
 
     void putEntry(LogRecord record, boolean authored) {
         RecordId id = cipher.computeRecordId(record.key());
+        if (store.get(createExpiredKey(record.key())) != null) {
+            store.delete(createExpiredKey(record.key()));
+        }
         replaceEntry(id, createEntry(record, record.value() == null ? appendDeletion(id) : 0, authored));
     }
 
@@ -252,11 +276,17 @@ public final class LogIndex {
         if (expiredId != null) {
             store.delete(createDeletionKey(expiredNumber));
             Entry expired = findEntry(RecordId.read(new ByteReader(expiredId)));
-            if (expired != null && expired.deletionNumber == expiredNumber) {
+            if (expired != null && expired.deletionNumber == expiredNumber && !staysInLog(expired)) {
+                store.put(createExpiredKey(expired.key), expired.encodeEntry());
                 removeEntry(expired.key);
             }
         }
         return lastDeletionNumber;
+    }
+
+    private boolean staysInLog(Entry deletion) {
+        return CREDENTIAL_TABLES.contains(ReplicatedStore.findReplicatedTable(deletion.key))
+                && byteCount < MAX_BYTES_WITH_OLD_DELETIONS;
     }
 
     private void addUncopiedCount(byte[] key, int difference) {
@@ -272,6 +302,10 @@ public final class LogIndex {
 
     private static RecordId readId(byte[] indexKey) {
         return RecordId.read(new ByteReader(indexKey, 1, indexKey.length));
+    }
+
+    private static byte[] createExpiredKey(byte[] key) {
+        return Table.EXPIRED_DELETIONS.startKey().writeBytes(Sha256.hash(key)).toByteArray();
     }
 
     private static byte[] createDeletionKey(long number) {

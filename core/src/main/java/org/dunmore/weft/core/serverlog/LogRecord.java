@@ -29,13 +29,11 @@ public record LogRecord(byte[] key, RowVersion version, byte @Nullable [] value)
                 reader.readBoolean() ? reader.readSizedBytes(MAX_ROW_BYTES, "value length") : null);
     }
 
-    /** A chunk's key determines its content, and the return of a deleted chunk is harmless, so chunks need no versions. */
+    /** A chunk's key determines its content. Its deletion gets no record, so its table must recognize a deleted one that returns. */
     public static boolean isChunk(byte[] key) {
         return Table.ROOM_CHUNKS.containsKey(key)
                 || Table.UPLOAD_CHUNKS.containsKey(key)
-                || Table.BACKUP_KEYS.containsKey(key)
-                || Table.DEVICE_INBOXES.containsKey(key)
-                || Table.MAILBOX_PAYLOADS.containsKey(key);
+                || ConsumedChunks.isQueuedMessage(key);
     }
 
     /** Returns false for a row of a table that only another release replicates. */

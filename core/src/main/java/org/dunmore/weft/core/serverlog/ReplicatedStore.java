@@ -58,6 +58,7 @@ public final class ReplicatedStore implements KeyValueStore {
     private final LogCipher cipher;
     private final LogIndex index;
     private final WithheldRows withheldRows;
+    private final ConsumedChunks consumedChunks;
     private final LongSupplier random;
     private final Map<Table, Consumer<byte[]>> listeners = new EnumMap<>(Table.class);
     private final Map<Table, Conflict.Resolver> resolvers = new EnumMap<>(Table.class);
@@ -74,6 +75,7 @@ public final class ReplicatedStore implements KeyValueStore {
         this.store = store;
         this.identity = identity;
         withheldRows = new WithheldRows(store, this);
+        consumedChunks = new ConsumedChunks(store);
         cipher = LogCipher.fromServerKey(identity.signingKey());
         Long storedLogId = LogImport.findLogId(store);
         RowVersion versionAfterLoss = storedLogId == null ? RowVersion.RESTORED : RowVersion.SALVAGED;
@@ -219,6 +221,9 @@ public final class ReplicatedStore implements KeyValueStore {
             return false;
         }
         LogIndex.Entry entry = index.findEntry(key);
+        if (entry == null && consumedChunks.isDeleted(returned)) {
+            return false;
+        }
         RowVersion version = entry == null ? RowVersion.UPGRADED : entry.version();
         boolean hasEarlierImport = version.hasOtherImport(returned.version()) && store.get(LATEST_IMPORT_KEY) != null;
         // A row that only an earlier import found has been deleted since, if its table has deletions.
@@ -283,12 +288,8 @@ public final class ReplicatedStore implements KeyValueStore {
 
     private void writeRow(byte[] key, byte @Nullable [] value) {
         RowVersion withheldVersion = withheldRows.removeRow(key);
-        boolean isChunk = LogRecord.isChunk(key);
-        if (isChunk && value == null) {
-            store.delete(key);
-            if (hasRecord(key)) {
-                index.removeEntry(key);
-            }
+        if (value == null && LogRecord.isChunk(key)) {
+            deleteChunk(key);
             return;
         }
         if (withheldVersion == null
@@ -301,13 +302,30 @@ public final class ReplicatedStore implements KeyValueStore {
         if (withheldVersion != null && withheldVersion.isAfter(replaced)) {
             replaced = withheldVersion;
         }
-        LogRecord record =
-                new LogRecord(key, isChunk ? replaced : replaced.createSuccessor(replaced, getWriterId()), value);
+        LogRecord record = new LogRecord(key, createVersion(key, replaced), value);
         if (record.getRowBytes() > LogRecord.MAX_ROW_BYTES) {
             throw new IllegalArgumentException("row of " + findReplicatedTable(key) + " has " + record.getRowBytes()
                     + " bytes; the limit is " + LogRecord.MAX_ROW_BYTES);
         }
         applyRecord(record, true);
+    }
+
+    private RowVersion createVersion(byte[] key, RowVersion replaced) {
+        if (ConsumedChunks.isQueuedMessage(key)) {
+            return consumedChunks.createVersion(getWriterId());
+        }
+        return LogRecord.isChunk(key) ? replaced : replaced.createSuccessor(replaced, getWriterId());
+    }
+
+    private void deleteChunk(byte[] key) {
+        store.delete(key);
+        LogIndex.Entry entry = index.findEntry(key);
+        if (entry != null) {
+            index.removeEntry(key);
+            if (ConsumedChunks.isQueuedMessage(key)) {
+                consumedChunks.recordDeletion(key, entry.version());
+            }
+        }
     }
 
     @Override

@@ -156,6 +156,11 @@ public enum Table {
     REGISTRATION_TOKEN_AGES(0xAE, Kind.PRIMARY),
     UNVERIFIED_ACCOUNTS(0xAF, Kind.PRIMARY),
 
+    // Deletions that the server log does not hold: 0xFC-0xFD
+    EXPIRED_DELETIONS(0xFC, Kind.PRIMARY),
+    /** It describes this disk's queues, so it must not outlast them, or be copied to another disk. */
+    CONSUMED_CHUNKS(0xFD),
+
     // Room upgrades, aliases and the client view of power levels: 0xC8-0xCF
     UPGRADE_STEPS(0xC8, Kind.PRIMARY),
     REMOTE_ALIASES(0xC9, Kind.PRIMARY),

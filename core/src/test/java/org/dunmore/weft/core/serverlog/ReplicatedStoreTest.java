@@ -1,5 +1,7 @@
 package org.dunmore.weft.core.serverlog;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -169,8 +171,87 @@ class ReplicatedStoreTest {
 
         assertThat(disk.listKeys(Table.LOG_INDEX.createKey())).hasSize(LogIndex.MAX_DELETION_COUNT);
         assertThat(store.getIndex().getUncopiedCounts()).isEqualTo(Map.of(TABLE, LogIndex.MAX_DELETION_COUNT));
-        assertThat(store.hasDeletion(TABLE.createKey(99))).isFalse();
+        assertThat(store.findDigest(store.getCipher().computeRecordId(TABLE.createKey(99)))).isNull();
         assertThat(store.hasDeletion(TABLE.createKey(100))).isTrue();
+    }
+
+    @Test
+    void deletionThatHasLeftTheLogOutlastsAStaleReplicaAndARestore() {
+        putRow(store, -1, "deleted");
+        putRow(store, -2, "replaced");
+        MemoryStore backup = disk.copy();
+        List<LogRecord> staleRecords = listRecords(store);
+        store.delete(TABLE.createKey(-1));
+        store.delete(TABLE.createKey(-2));
+        expireDeletions();
+        ReplicatedStore restarted = openStore(disk);
+        restarted.setResolver(TABLE, Conflict::other);
+        putRow(restarted, -2, "created again");
+
+        staleRecords.forEach(restarted::mergeRecord);
+        LogInbox.copyRecords(disk, IDENTITY.signingKey(), writes -> writes.accept(backup));
+        LogInbox.mergeRecords(new ReplicatedStore(backup, IDENTITY, true, new Random(1)::nextLong));
+
+        assertThat(readRows(disk)).isEqualTo(Map.of(-2, "created again"));
+        assertThat(readRows(backup)).isEqualTo(Map.of(-2, "created again"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEVICES", "ACCESS_TOKENS", "REGISTRATION_TOKENS", "DEVICE_KEYS"})
+    void oldDeletionOfACredentialOutlastsAWipe(Table table) {
+        store.put(table.createKey(0), new byte[1]);
+        LogRecord staleRecord = getRecord(store, table.createKey(0));
+        store.delete(table.createKey(0));
+        expireDeletions();
+        ReplicatedStore wiped = openStore(new MemoryStore());
+
+        wiped.mergeRecord(staleRecord);
+        wiped.mergeRecord(getRecord(store, table.createKey(0)));
+
+        assertThat(wiped.get(table.createKey(0))).isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEVICE_INBOXES", "MAILBOX_PAYLOADS", "BACKUP_KEYS"})
+    void staleReplicaReturnsOnlyTheChunksThatWereLost(Table table) {
+        List<byte[]> keys = IntStream.range(0, 6000).mapToObj(table::createKey).toList();
+        keys.subList(0, 3000).forEach(key -> store.put(key, new byte[1]));
+        MemoryStore snapshot = disk.copy();
+        keys.subList(3000, 6000).forEach(key -> store.put(key, new byte[1]));
+        List<LogRecord> staleRecords = listRecords(store);
+        ReplicatedStore rolledBack = openStore(snapshot);
+        keys.subList(0, 3000).forEach(rolledBack::delete);
+
+        staleRecords.forEach(rolledBack::mergeRecord);
+        assertThat(snapshot.listKeys(table.createKey())).containsExactlyElementsOf(keys.subList(3000, 6000));
+
+        keys.forEach(rolledBack::delete);
+        staleRecords.forEach(openStore(snapshot)::mergeRecord);
+        assertThat(snapshot.listKeys(table.createKey())).isEmpty();
+    }
+
+    @Test
+    void deliveredMessagesLeaveNoRows() {
+        store.put(Table.DEVICE_INBOXES.createKey(-1), new byte[1]);
+        for (int number = 0; number < 100; number++) {
+            store.put(Table.DEVICE_INBOXES.createKey(number), new byte[1]);
+            store.delete(Table.DEVICE_INBOXES.createKey(number));
+        }
+
+        assertThat(store.getIndex().getRecordCount()).isOne();
+        assertThat(disk.listKeys(Table.CONSUMED_CHUNKS.createKey())).hasSize(1);
+    }
+
+    @Test
+    void deletedBackupKeyLeavesARestoredBackup() {
+        byte[] key = Table.BACKUP_KEYS.createKey(0);
+        store.put(key, new byte[1]);
+        ReplicatedStore restored = openStore(disk.copy());
+        store.delete(key);
+
+        listRecords(store).forEach(restored::mergeRecord);
+
+        assertThat(restored.get(key)).isNull();
     }
 
     @Test
@@ -211,6 +292,18 @@ class ReplicatedStoreTest {
     void mistypedRecoveryKeyIsRefused() {
         assertThatThrownBy(() -> RecoveryKey.parseKey("0000-".repeat(10))).hasMessageContaining("mistyped");
         assertThatThrownBy(() -> RecoveryKey.parseKey("0000-".repeat(9))).hasMessageContaining("the input has 36");
+    }
+
+    private void expireDeletions() {
+        for (int number = 0; number < LogIndex.MAX_DELETION_COUNT; number++) {
+            putRow(store, number, "temporary");
+            store.delete(TABLE.createKey(number));
+        }
+    }
+
+    private static LogRecord getRecord(ReplicatedStore source, byte[] key) {
+        RecordId id = source.getCipher().computeRecordId(key);
+        return source.getCipher().openRecord(id, source.sealRecord(id));
     }
 
     private static ServerIdentity createIdentity(int generation) {

@@ -89,9 +89,8 @@ public final class ForgottenRoomDeleter {
         byte[] timerKey = Table.ROOM_DELETION_TIMERS.createKey(room.getNumber(), RETURN_TIMER);
         if (room.hasTombstone()
                 && (!room.awaitsOwnEvents() || timers.measureElapsedMillis(timerKey) >= RETURN_TIMEOUT_MILLIS)) {
-            context.store().delete(RoomTombstone.createKey(room.getId()));
             context.store().delete(timerKey);
-            context.rooms().reloadTombstone(room.getId());
+            context.rooms().deleteTombstone(room.getId());
         }
     }
 

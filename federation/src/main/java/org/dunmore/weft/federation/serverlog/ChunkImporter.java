@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.serverlog;
 
+import org.dunmore.weft.core.graph.RoomTombstone;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.BiConsumer;
@@ -61,7 +62,11 @@ final class ChunkImporter {
 
     private void startImport(RoomChunk chunk) {
         Room room = context.rooms().findRoom(chunk.roomId());
-        if (room != null && chunk.matchesRoom(room)) {
+        if (RoomTombstone.readFrom(context.store(), chunk.roomId()) != null) {
+            // The chunk belongs to the deleted copy, and may hold contents that were erased after it was written.
+            index.removeReturned(chunk);
+            chunk.deleteParts(context.store());
+        } else if (room != null && chunk.matchesRoom(room)) {
             finishImport(chunk);
         } else if (chunk.startPosition() <= (room == null ? 0 : room.getLength())) {
             byte[] pack = chunk.readPack(context.store());

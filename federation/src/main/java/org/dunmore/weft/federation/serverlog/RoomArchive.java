@@ -199,6 +199,10 @@ final class RoomArchive {
             unarchivedRoomIds.add(room.getId());
             return;
         }
+        if (room.hasTombstone() && !room.awaitsOwnEvents()) {
+            // After a loss, the tombstone would discard the chunks of this copy.
+            context.rooms().deleteTombstone(room.getId());
+        }
         if (writeChunk(room, startPosition, room.getLength()) < room.getLength()) {
             appendedRoomIds.add(room.getId());
             return;

@@ -1,5 +1,8 @@
 package org.dunmore.weft.lab.simulator;
 
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.event.RoomId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -167,6 +170,30 @@ class RoomTombstoneTest {
 
         assertThat(server.getNode().getReceipts().findReceipt(fixture.getRoom(2), readerId))
                 .isNotNull();
+    }
+
+    @Test
+    void staleReplicaReturnsNoChunkOfADeletedRoom() {
+        LogOwner owner = new LogOwner(simulation, server);
+        RoomId roomId = simulation.awaitResult(user.createRoom("public"));
+        simulation.awaitResult(user.sendMessage(roomId));
+        owner.awaitReplication(60_000);
+        SimulatedServer replica = fixture.getServer(1);
+        assertThat(owner.listHolders()).contains(replica);
+        simulation.awaitResult(fixture.getUser(0).joinRoom(roomId, server));
+        simulation.runFor(10_000);
+        replica.cutPower();
+        simulation.awaitResult(user.setMembership(roomId, user, "leave"));
+        Room copy = server.getRoom(roomId);
+        server.getNode().startDeletingRooms(copy::equals);
+        simulation.runUntil(copy::isDeleted, 180_000, () -> "server 2 keeps its copy");
+
+        replica.start();
+        simulation.runFor(600_000);
+
+        assertThat(server.findRoom(roomId)).isNull();
+        assertThat(server.getNode().getReplicatedStore().listKeys(Table.ROOM_CHUNKS.createKey()))
+                .noneMatch(key -> RoomId.read(new ByteReader(key, 1 + Integer.BYTES, key.length)).equals(roomId));
     }
 
     private static Simulation createSimulation() {
