@@ -46,9 +46,7 @@ record ConsumedChunks(KeyValueStore store) {
     }
 
     private boolean isIssued(RowVersion version) {
-        return version.writes().stream()
-                .limit(1)
-                .anyMatch(write -> write.counter() <= getLastNumber(write.writerId()));
+        return version.writes().stream().limit(1).anyMatch(write -> write.counter() <= getLastNumber(write.writerId()));
     }
 
     private long getLastNumber(long writerId) {

@@ -1,10 +1,10 @@
 package org.dunmore.weft.core.serverlog;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -32,7 +32,10 @@ public final class LogInbox {
                 ? streamUnversionedRecords(source)
                 : source.streamKeys(Table.LOG_INDEX.createKey())
                         .flatMap(key -> Stream.ofNullable(LogIndex.findIntactRecord(source, key, cipher)));
-        Stream.of(records, LogIndex.streamExpiredDeletions(source), source.streamKeys(Table.LOG_INBOX.createKey()).map(key -> readRecord(source, key)))
+        Stream.of(
+                        records,
+                        LogIndex.streamExpiredDeletions(source),
+                        source.streamKeys(Table.LOG_INBOX.createKey()).map(key -> readRecord(source, key)))
                 .flatMap(Function.identity())
                 .gather(Gatherers.windowFixed(BATCH_RECORD_COUNT))
                 .forEach(batch -> batchWriter.accept(target -> batch.forEach(record -> addRecord(target, record))));

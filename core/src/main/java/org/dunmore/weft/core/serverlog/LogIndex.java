@@ -1,17 +1,17 @@
 package org.dunmore.weft.core.serverlog;
 
-import org.dunmore.weft.core.crypto.Sha256;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.EnumSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package org.dunmore.weft.core.serverlog;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +22,8 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ReplicatedStoreTest {
     private static final Table TABLE = Table.LOG_REPLICAS;
@@ -171,7 +171,8 @@ class ReplicatedStoreTest {
 
         assertThat(disk.listKeys(Table.LOG_INDEX.createKey())).hasSize(LogIndex.MAX_DELETION_COUNT);
         assertThat(store.getIndex().getUncopiedCounts()).isEqualTo(Map.of(TABLE, LogIndex.MAX_DELETION_COUNT));
-        assertThat(store.findDigest(store.getCipher().computeRecordId(TABLE.createKey(99)))).isNull();
+        assertThat(store.findDigest(store.getCipher().computeRecordId(TABLE.createKey(99))))
+                .isNull();
         assertThat(store.hasDeletion(TABLE.createKey(100))).isTrue();
     }
 

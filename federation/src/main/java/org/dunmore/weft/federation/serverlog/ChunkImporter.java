@@ -1,10 +1,10 @@
 package org.dunmore.weft.federation.serverlog;
 
-import org.dunmore.weft.core.graph.RoomTombstone;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.BiConsumer;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomTombstone;
 import org.dunmore.weft.federation.reconcile.OfflinePackImport;
 import org.dunmore.weft.federation.reconcile.Replicator;
 import org.dunmore.weft.federation.runtime.NodeContext;

@@ -1,16 +1,16 @@
 package org.dunmore.weft.lab.simulator;
 
-import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.codec.ByteReader;
-import org.dunmore.weft.core.event.RoomId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,7 +193,8 @@ class RoomTombstoneTest {
 
         assertThat(server.findRoom(roomId)).isNull();
         assertThat(server.getNode().getReplicatedStore().listKeys(Table.ROOM_CHUNKS.createKey()))
-                .noneMatch(key -> RoomId.read(new ByteReader(key, 1 + Integer.BYTES, key.length)).equals(roomId));
+                .noneMatch(key -> RoomId.read(new ByteReader(key, 1 + Integer.BYTES, key.length))
+                        .equals(roomId));
     }
 
     private static Simulation createSimulation() {

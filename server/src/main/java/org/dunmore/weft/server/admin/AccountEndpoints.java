@@ -33,8 +33,7 @@ record AccountEndpoints(
     }
 
     CompletableFuture<Response> createUser(Request request) {
-        JsonFields body = JsonFields.parseBody(request)
-                .requireOnlyProperties("username", "password", "displayname", "temporary_password");
+        JsonFields body = parseAccount(request);
         ObjectNode profile = Profiles.parseProfile(body);
         return accounts.createUser(
                         getUsername(body), body.getString("password"), body.getBoolean("temporary_password", false))
@@ -44,10 +43,25 @@ record AccountEndpoints(
                 });
     }
 
+    Response validateUser(Request request) {
+        JsonFields body = parseAccount(request);
+        var _ = Profiles.parseProfile(body);
+        String userId = accounts.validateUser(getUsername(body), body.getString("password"));
+        return Response.fromJson(Map.of("user_id", userId));
+    }
+
+    private static JsonFields parseAccount(Request request) {
+        return JsonFields.parseBody(request)
+                .requireOnlyProperties("username", "password", "displayname", "temporary_password");
+    }
+
     CompletableFuture<Response> joinRoom(Request request) {
-        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username", "room");
+        JsonFields body = JsonFields.parseBody(request).requireOnlyProperties("username", "room", "allow_rejoin");
         return memberships
-                .joinForOperator(accounts.getExistingUserId(getUsername(body)), body.getString("room"))
+                .joinForOperator(
+                        accounts.getExistingUserId(getUsername(body)),
+                        body.getString("room"),
+                        body.getBoolean("allow_rejoin", true))
                 .thenApply(_ -> Response.EMPTY_OBJECT);
     }
 

@@ -60,6 +60,7 @@ public final class AdminApi {
                 context.server().serverName());
         api.addAsyncRoute("GET", "/users", serverLog.awaitRows(_ -> accounts.listUsers()));
         api.addAsyncRoute("POST", "/users", serverLog.awaitRowsAsync(accounts::createUser));
+        api.addAsyncRoute("POST", "/users/validate", serverLog.awaitRows(accounts::validateUser));
         api.addAsyncRoute("POST", "/users/join", serverLog.awaitRowsAsync(accounts::joinRoom));
         api.addAsyncRoute("POST", "/users/reset_password", serverLog.awaitRowsAsync(accounts::resetPassword));
         api.addAsyncRoute("POST", "/users/suspend", serverLog.awaitRows(accounts::suspendUser));

@@ -9,9 +9,11 @@ import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.TextFiles;
@@ -83,25 +85,69 @@ final class UserCommand {
         PrintWriter errors = spec.commandLine().getErr();
         table.ignoredColumns().forEach(column -> errors.println("weft: ignoring the column \"" + column + "\""));
         JsonClient client = JsonClient.forAdminApi(config.loadConfig());
-        int exitStatus = 0;
+        Set<String> existingUserIds = client.get("/users")
+                .path("user_ids")
+                .valueStream()
+                .map(JsonNode::asString)
+                .collect(Collectors.toSet());
+        List<ValidatedRow> rows = new ArrayList<>();
+        List<String> problems = new ArrayList<>(table.problems());
         for (UserTable.Row row : table.rows()) {
             try {
-                String password = row.password().isEmpty() ? generatePassword() : row.password();
-                Map<String, Object> account = new HashMap<>(Map.of(
-                        "username", row.username(), "password", password, "temporary_password", requiresNewPassword));
-                if (!row.displayName().isEmpty()) {
-                    account.put("displayname", row.displayName());
-                }
-                String userId = client.post("/users", account).path("user_id").asString();
-                spec.commandLine().getOut().println(row.password().isEmpty() ? userId + " " + password : userId);
-                exitStatus |= joinRooms(client, userId, row.rooms());
+                rows.add(validateRow(client, row, requiresNewPassword));
             } catch (ConfigException e) {
-                errors.println(
-                        "weft: row " + row.number() + ": cannot add \"" + row.username() + "\": " + e.getMessage());
-                exitStatus = 1;
+                problems.add(describeFailure(row, e));
             }
         }
+        if (!problems.isEmpty()) {
+            problems.forEach(problem -> errors.println("weft: " + problem));
+            throw new ConfigException(
+                    "no account was created; correct these rows of " + file + " and repeat the import");
+        }
+        int exitStatus = 0;
+        for (ValidatedRow row : rows) {
+            exitStatus |= importRow(client, row, existingUserIds.contains(row.userId));
+        }
         return exitStatus;
+    }
+
+    /** {@code account} is the body of the request that creates the user. */
+    private record ValidatedRow(UserTable.Row source, Map<String, Object> account, String userId) {}
+
+    private static ValidatedRow validateRow(JsonClient client, UserTable.Row row, boolean requiresNewPassword) {
+        String password = row.password().isEmpty() ? generatePassword() : row.password();
+        Map<String, Object> account = new HashMap<>(
+                Map.of("username", row.username(), "password", password, "temporary_password", requiresNewPassword));
+        if (!row.displayName().isEmpty()) {
+            account.put("displayname", row.displayName());
+        }
+        JsonNode response = client.post("/users/validate", account);
+        return new ValidatedRow(row, account, response.path("user_id").asString());
+    }
+
+    /** An existing account is joined too, so that a repeated import completes the joins that failed. */
+    private int importRow(JsonClient client, ValidatedRow row, boolean exists) {
+        int exitStatus = 0;
+        try {
+            client.post("/users", row.account);
+            spec.commandLine()
+                    .getOut()
+                    .println(
+                            row.source.password().isEmpty()
+                                    ? row.userId + " " + row.account.get("password")
+                                    : row.userId);
+        } catch (ConfigException e) {
+            spec.commandLine().getErr().println("weft: " + describeFailure(row.source, e));
+            if (!exists) {
+                return 1;
+            }
+            exitStatus = 1;
+        }
+        return exitStatus | joinRooms(client, row.userId, row.source.rooms(), false);
+    }
+
+    private static String describeFailure(UserTable.Row row, ConfigException failure) {
+        return "row " + row.number() + ": cannot add \"" + row.username() + "\": " + failure.getMessage();
     }
 
     @Command(name = "join", description = "Joins a user to rooms that are public or have invited them.")
@@ -109,14 +155,14 @@ final class UserCommand {
             @Mixin ConfigOption config,
             @Parameters(paramLabel = "USERNAME", index = "0") String username,
             @Parameters(paramLabel = "ROOM", index = "1..*", arity = "1..*") List<String> rooms) {
-        return joinRooms(JsonClient.forAdminApi(config.loadConfig()), username, rooms);
+        return joinRooms(JsonClient.forAdminApi(config.loadConfig()), username, rooms, true);
     }
 
-    private int joinRooms(JsonClient client, String user, List<String> rooms) {
+    private int joinRooms(JsonClient client, String user, List<String> rooms, boolean allowsRejoin) {
         int exitStatus = 0;
         for (String room : rooms) {
             try {
-                client.post("/users/join", Map.of("username", user, "room", room));
+                client.post("/users/join", Map.of("username", user, "room", room, "allow_rejoin", allowsRejoin));
             } catch (ConfigException e) {
                 spec.commandLine()
                         .getErr()

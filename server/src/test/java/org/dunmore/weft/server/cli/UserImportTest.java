@@ -53,12 +53,11 @@ class UserImportTest extends FederationFixture {
 
     @Test
     void badRowsAreNamedAndChangeNoExistingAccount() throws IOException {
-        Path file = writeTable("username,rooms\nalice,\nno spaces,\nomar,#absent:north ward " + roomId);
+        Path file = writeTable("username,rooms\nalice,\nomar,#absent:north ward " + roomId);
 
         assertThatThrownBy(() -> runOn("north", "user", "import", file))
                 .hasMessageContainingAll(
                         "row 2: cannot add \"alice\"",
-                        "row 3: cannot add",
                         "ward: room must be an alias",
                         "cannot join @omar:north to #absent:north");
 
@@ -95,6 +94,51 @@ class UserImportTest extends FederationFixture {
             assertThatThrownBy(() -> runOn("north", "user", "import", file)).hasMessageContaining(entry.getValue());
         }
         assertThat(runOn("north", "user", "list")).doesNotContain("omar");
+    }
+
+    @Test
+    void repeatedHeaderIsNoAccount() throws IOException {
+        Path file = writeTable(
+                "Username,Password\ntamar,first-long-password\nUsername,Password\nidris,second-long-password\n");
+
+        assertThat(runOn("north", "user", "import", file).lines()).containsExactly("@tamar:north", "@idris:north");
+        assertThat(runOn("north", "user", "list")).doesNotContain("username");
+    }
+
+    @Test
+    void oneDoubtfulRowPreventsEveryAccount() throws IOException {
+        Map<String, String> errorsByRows = Map.of(
+                "no spaces,", "row 3: cannot add \"no spaces\"",
+                "bo,short", "row 3: cannot add \"bo\": password must",
+                "Omar,other-long-password", "row 3 repeats the username \"omar\" of row 2",
+                "Password,Username", "row 3 is a header with other columns",
+                "Nurses,\nUsername,Password", "row 3 may be the title of the header in row 4",
+                "Total,", "row 3 may be a summary",
+                "2.54712E+11,", "row 3 has \"2.54712e+11\"",
+                "bo,########", "row 3 has \"########\"");
+        for (Map.Entry<String, String> entry : errorsByRows.entrySet()) {
+            Path file = writeTable("Username,Password\nomar,first-long-password\n" + entry.getKey());
+            assertThatThrownBy(() -> runOn("north", "user", "import", file))
+                    .hasMessageContainingAll(entry.getValue(), "no account was created");
+        }
+        assertThat(runOn("north", "user", "list")).doesNotContain("omar");
+    }
+
+    @Test
+    void correctedImportJoinsOnlyUsersWhoHaveNotLeft() throws IOException {
+        Path file = writeTable("username,rooms\ntamar,#watr:north\nidris," + roomId);
+        assertThatThrownBy(() -> runOn("north", "user", "import", file)).hasMessageContaining("#watr:north");
+        alice.post("/rooms/" + roomId + "/kick", Map.of("user_id", "@idris:north"));
+        writeTable("username,rooms\ntamar," + roomId + "\nidris," + roomId);
+
+        assertThatThrownBy(() -> runOn("north", "user", "import", file))
+                .hasMessageContainingAll("@tamar:north already exists", "@idris:north has left the room");
+
+        assertThat(alice.get("/rooms/" + roomId + "/joined_members")
+                        .path("joined")
+                        .propertyNames())
+                .contains("@tamar:north")
+                .doesNotContain("@idris:north");
     }
 
     private Path writeTable(String text) throws IOException {

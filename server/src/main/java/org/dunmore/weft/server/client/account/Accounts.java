@@ -128,6 +128,14 @@ public final class Accounts {
         });
     }
 
+    /** Throws what {@link #createUser} would for these values, unless the cause is an existing account. Returns the user ID. */
+    public String validateUser(String localpart, String password) {
+        String userId = toUserId(localpart);
+        requireUnreserved(userId, null);
+        PasswordHasher.requireMinimumLength(password);
+        return userId;
+    }
+
     public boolean hasTemporaryPassword(String userId) {
         return temporaryPasswordUserIds.contains(userId);
     }

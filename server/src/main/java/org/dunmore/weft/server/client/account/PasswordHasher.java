@@ -46,12 +46,16 @@ final class PasswordHasher {
         this.eventLoop = eventLoop;
     }
 
-    /** Returns the settings, salt and hash to store. {@code clientId} is the requesting user or address. */
-    CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
+    static void requireMinimumLength(String password) {
         if (password.codePointCount(0, password.length()) < MIN_PASSWORD_LENGTH) {
             throw new MatrixException(
                     400, "M_WEAK_PASSWORD", "password must have at least " + MIN_PASSWORD_LENGTH + " characters");
         }
+    }
+
+    /** Returns the settings, salt and hash to store. {@code clientId} is the requesting user or address. */
+    CompletableFuture<ObjectNode> hashPassword(String clientId, String password) {
+        requireMinimumLength(password);
         ObjectNode settings = createSettings();
         return submitHash(clientId, password, settings, () -> {}).thenApply(hash -> settings.put("hash", hash));
     }

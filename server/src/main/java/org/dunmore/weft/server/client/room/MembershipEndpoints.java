@@ -110,17 +110,12 @@ public final class MembershipEndpoints {
     }
 
     /** Joins a local user to the room with the alias or ID {@code target}, under the room's rules, unless they are joined. */
-    public CompletableFuture<Void> joinForOperator(String userId, String target) {
-        return target.startsWith("#")
+    public CompletableFuture<Void> joinForOperator(String userId, String target, boolean allowsRejoin) {
+        CompletableFuture<Room> history = target.startsWith("#")
                 ? aliases.resolveAlias(target)
-                        .thenCompose(resolved -> joinForOperator(userId, resolved.roomId(), resolved.servers()))
-                : joinForOperator(userId, parseRoomId(target), List.of());
-    }
-
-    private CompletableFuture<Void> joinForOperator(String userId, RoomId roomId, List<String> candidateServers) {
-        return memberships
-                .prepareJoin(roomId, userId, candidateServers)
-                .thenAccept(room -> memberships.joinForOperator(room, userId));
+                        .thenCompose(resolved -> memberships.prepareJoin(resolved.roomId(), userId, resolved.servers()))
+                : memberships.prepareJoin(parseRoomId(target), userId, List.of());
+        return history.thenAccept(room -> memberships.joinForOperator(room, userId, allowsRejoin));
     }
 
     private static RoomId parseRoomId(String target) {

@@ -97,9 +97,15 @@ public final class Memberships {
         confirmJoin(room.getId(), userId);
     }
 
-    void joinForOperator(Room room, String userId) {
+    void joinForOperator(Room room, String userId, boolean allowsRejoin) {
         if (!accounts.canBeMember(userId)) {
             throw MatrixException.createForbiddenError("user " + userId + " is deactivated");
+        }
+        if (!allowsRejoin
+                && room.getCurrentState().get(EventTypes.MEMBER, userId) != null
+                && getShownMembership(room, userId) == Membership.LEAVE) {
+            throw MatrixException.createForbiddenError(
+                    "user " + userId + " has left the room or was removed; \"weft user join\" joins them again");
         }
         joinRoom(room, userId, null);
     }
