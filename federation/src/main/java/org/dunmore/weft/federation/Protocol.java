@@ -46,6 +46,7 @@ public interface Protocol {
             Message.Pull.FEATURE,
             Message.RangeRequest.FEATURE,
             Message.InviteReport.FEATURE,
+            Message.InviteDecline.FEATURE,
             PROOF_NOTICES_FEATURE);
 
     /** The limit on one frame. On the wire a frame follows its length, a 3-byte big-endian integer. */

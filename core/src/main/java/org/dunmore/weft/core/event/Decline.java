@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.Json;
@@ -17,15 +18,18 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The statement of an invitee's server that its user has declined the invite {@code inviteId} (docs/spec/invites.md). */
 public record Decline(EventId inviteId, byte[] signature, byte[] certificate) {
-    private static final byte[] SIGNATURE_CONTEXT = "weft decline v1\0".getBytes(UTF_8);
+    private static final byte[] SIGNATURE_CONTEXT = "weft decline v2\0".getBytes(UTF_8);
+
+    /** Release 0.4.0 signs only the invite's ID. Such a signature is valid, but never made, because it fits any room and user. */
+    private static final byte[] LEGACY_SIGNATURE_CONTEXT = "weft decline v1\0".getBytes(UTF_8);
 
     /** The content property of an erasure event that holds an encoded decline, in base64. */
     private static final String PROPERTY = "decline";
 
-    public static Decline signDecline(ServerIdentity signer, EventId inviteId) {
+    public static Decline signDecline(ServerIdentity signer, RoomId roomId, String userId, EventId inviteId) {
         return new Decline(
                 inviteId,
-                signer.signingKey().sign(getSignedBytes(inviteId)),
+                signer.signingKey().sign(getSignedBytes(roomId, userId, inviteId)),
                 signer.certificate().encoded());
     }
 
@@ -64,20 +68,30 @@ public record Decline(EventId inviteId, byte[] signature, byte[] certificate) {
                         Map.of(PROPERTY, write(new ByteWriter()).toByteArray())));
     }
 
-    /** Returns whether a certified key of the server of {@code userId} has signed this. */
-    public boolean isSignedFor(String userId, TrustRoot trustRoot) {
+    /** Returns whether a certified key of the server of {@code userId} has signed this for that user and {@code roomId}. */
+    public boolean isSignedFor(RoomId roomId, String userId, TrustRoot trustRoot) {
         try {
             ServerCertificate signer = trustRoot.verifyCertificate(certificate);
             return Identifiers.isUserOfServer(userId, signer.name())
-                    && Ed25519.verifySignature(signer.key(), getSignedBytes(inviteId), signature);
+                    && Stream.of(getSignedBytes(roomId, userId, inviteId), getLegacySignedBytes())
+                            .anyMatch(bytes -> Ed25519.verifySignature(signer.key(), bytes, signature));
         } catch (MalformedDataException _) {
             return false;
         }
     }
 
-    private static byte[] getSignedBytes(EventId inviteId) {
+    private static byte[] getSignedBytes(RoomId roomId, String userId, EventId inviteId) {
         return new ByteWriter()
                 .writeBytes(SIGNATURE_CONTEXT)
+                .writeBytes(roomId.createEventId().toBytes())
+                .writeBytes(inviteId.toBytes())
+                .writeString(userId)
+                .toByteArray();
+    }
+
+    private byte[] getLegacySignedBytes() {
+        return new ByteWriter()
+                .writeBytes(LEGACY_SIGNATURE_CONTEXT)
                 .writeBytes(inviteId.toBytes())
                 .toByteArray();
     }

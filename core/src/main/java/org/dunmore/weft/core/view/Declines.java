@@ -15,6 +15,7 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ public final class Declines {
         int position = room.findPosition(decline.inviteId());
         String userId =
                 position < 0 ? null : room.getEvent(position).getPackedBody().stateKey();
-        if (userId == null || !decline.isSignedFor(userId, trustRoot)) {
+        if (userId == null || !decline.isSignedFor(room.getId(), userId, trustRoot)) {
             return null;
         }
         StateEvent member = room.getStateGraph().getStateEvent(frontier, EventTypes.MEMBER, userId);
@@ -79,6 +80,18 @@ public final class Declines {
     /** Returns whether the state event {@code event} is an invite whose decline is published. */
     public static boolean isDeclined(KeyValueStore store, @Nullable StateEvent event) {
         return findEventId(store, event) != null;
+    }
+
+    /** Returns whether the state has a declined invite in place of {@code invite}, which neither that decline nor a member event follows. */
+    public static boolean isDisplaced(KeyValueStore store, Room room, StateEvent invite) {
+        StateGraph graph = room.getStateGraph();
+        int position = findPosition(store, room, room.getCurrentState().get(EventTypes.MEMBER, invite.getStateKey()));
+        return position >= 0
+                && !graph.includesEvent(room.getEvent(position).getFrontierBefore(), invite)
+                && !isDeclined(store, invite)
+                && graph.listEventsOfKey(EventTypes.MEMBER, invite.getStateKey()).reversed().stream()
+                        .takeWhile(event -> event.getPosition() > invite.getPosition())
+                        .noneMatch(event -> graph.includesEvent(event.getFrontierBefore(), invite));
     }
 
     static int getCount(KeyValueStore store, Room room) {

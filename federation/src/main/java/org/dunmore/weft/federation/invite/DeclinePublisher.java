@@ -5,19 +5,26 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Decline;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.peer.PeerManager;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Writes declines into the rooms that this server holds. */
+/** Writes declines, and the invites that they have displaced, into the rooms that this server holds. */
 final class DeclinePublisher {
+    private static final Logger LOG = LoggerFactory.getLogger(DeclinePublisher.class);
     private static final long RETRY_MILLIS = 10_000;
 
     private final NodeContext context;
@@ -70,11 +77,47 @@ final class DeclinePublisher {
         });
     }
 
+    /** Writes the own invite {@code inviteId} again if it has lost a merge to a declined invite. */
+    void repeatIfDisplaced(Room room, String userId, EventId inviteId) {
+        if (findDisplacedInvite(room, userId, inviteId) == null || !publishingInviteIds.add(inviteId)) {
+            return;
+        }
+        scheduleWrite(room, peers.isStorageAvailable() ? 0 : RETRY_MILLIS, () -> {
+            publishingInviteIds.remove(inviteId);
+            StateEvent invite = room.isDeleted() ? null : findDisplacedInvite(room, userId, inviteId);
+            if (invite != null && peers.isStorageAvailable()) {
+                authorInvite(room, invite);
+            } else if (invite != null) {
+                repeatIfDisplaced(room, userId, inviteId);
+            }
+        });
+    }
+
+    private @Nullable StateEvent findDisplacedInvite(Room room, String userId, EventId inviteId) {
+        if (!Declines.isDeclined(context.store(), room.getCurrentState().get(EventTypes.MEMBER, userId))) {
+            return null;
+        }
+        StateEvent invite = room.getState(
+                        room.getEvent(room.findPosition(inviteId)).getFrontierAfter())
+                .get(EventTypes.MEMBER, userId);
+        return invite != null && Declines.isDisplaced(context.store(), room, invite) ? invite : null;
+    }
+
+    private void authorInvite(Room room, StateEvent original) {
+        EventBody body = Contents.redactIfTargeted(context.store(), room, original.getPosition());
+        try {
+            context.rooms()
+                    .authorEvent(room, new EventBody(body.sender(), body.type(), body.stateKey(), body.content()));
+        } catch (UnauthorizedException e) {
+            LOG.info("cannot repeat the invite {} in {}: {}", original.getId(), room.getId(), e.getMessage());
+        }
+    }
+
     private void authorLeave(Room room, String userId) {
         StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
         if (member != null
                 && member.getMembership() == Membership.INVITE
-                && ownDeclines.isDeclined(room.getId(), member.getId())
+                && ownDeclines.isDeclined(userId, room.getId(), member.getId())
                 && !Declines.isDeclined(context.store(), member)) {
             context.rooms().authorEvent(room, StrippedState.createMemberBody(userId, userId, Membership.LEAVE));
         }

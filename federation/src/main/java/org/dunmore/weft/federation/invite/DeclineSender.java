@@ -15,7 +15,6 @@ import org.dunmore.weft.federation.peer.Connection;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.Message.InviteReceipt;
-import org.dunmore.weft.federation.wire.Message.InviteReport;
 import org.dunmore.weft.federation.wire.Message.InviteStatus;
 
 /** Sends the decline of an invite to each server that reports it as pending. */
@@ -86,14 +85,18 @@ final class DeclineSender {
     }
 
     private boolean isDeclined(StoredReport report) {
-        return declines.isDeclined(report.getRoomId(), report.report().currentId());
+        return declines.isDeclined(
+                report.getUserId(), report.getRoomId(), report.report().currentId());
     }
 
     private Message createMessage(StoredReport report) {
         return new Message.InviteDecline(
                 report.getRoomId(),
                 Decline.signDecline(
-                        context.identity(), requireNonNull(report.report().currentId())));
+                        context.identity(),
+                        report.getRoomId(),
+                        report.getUserId(),
+                        requireNonNull(report.report().currentId())));
     }
 
     private final class DeclineDelivery extends Delivery {
@@ -109,7 +112,7 @@ final class DeclineSender {
         @Override
         protected void sendMessage(Connection connection) {
             Room room = context.rooms().findRoom(report.getRoomId());
-            if (connection.hasFeature(InviteReport.FEATURE)) {
+            if (connection.hasFeature(Message.InviteDecline.FEATURE)) {
                 connection.sendMessage(createMessage(report));
             } else if (room != null && room.getServers().isJoined(context.getServerName())) {
                 // A withdrawal would cancel a concurrent join of the user.
@@ -119,7 +122,7 @@ final class DeclineSender {
             }
         }
 
-        /** An earlier release publishes no decline, but withdraws the invite if the inviter may kick. */
+        /** An earlier release cannot verify the decline, but withdraws the invite if the inviter may kick. */
         private void requestWithdrawal() {
             var _ = withdrawals
                     .requestWithdrawal(new RequestedWithdrawals.Request(

@@ -59,19 +59,28 @@ final class InviteIndexer {
     /** Absent if the rooms were stored without this index. */
     private static final int MARKER_ROW = 2;
 
+    /** Absent if data format 7 or earlier stored the rooms, which cannot verify the declines of later releases. */
+    private static final int DECLINE_MARKER_ROW = 3;
+
     private final NodeContext context;
     private final OutboundTable table;
     private final RecoveryGate recovery;
+    private final DeclinePublisher publisher;
     private final Consumer<OutboundInvite> queueListener;
     private final Map<RoomId, RoomIndexer> indexers = new HashMap<>();
     private final SequencedSet<RoomIndexer> changedRooms = new LinkedHashSet<>();
     private final Alarm alarm;
 
     InviteIndexer(
-            NodeContext context, OutboundTable table, RecoveryGate recovery, Consumer<OutboundInvite> queueListener) {
+            NodeContext context,
+            OutboundTable table,
+            RecoveryGate recovery,
+            DeclinePublisher publisher,
+            Consumer<OutboundInvite> queueListener) {
         this.context = context;
         this.table = table;
         this.recovery = recovery;
+        this.publisher = publisher;
         this.queueListener = queueListener;
         alarm = new Alarm(context.scheduler(), this::runSlice);
     }
@@ -83,13 +92,16 @@ final class InviteIndexer {
             scheduleRoom(indexer, 0);
             return true;
         });
-        if (context.store().get(Table.INVITE_INDEX.createKey(MARKER_ROW)) == null) {
-            context.store().put(Table.INVITE_INDEX.createKey(MARKER_ROW), new byte[0]);
+        boolean lacksIndex = addMarker(MARKER_ROW);
+        if (addMarker(DECLINE_MARKER_ROW) || lacksIndex) {
             for (Room room : context.rooms().getRooms()) {
-                RoomIndexer indexer = getIndexer(room.getId());
-                indexer.initialLength = room.getLength();
-                indexer.storeCursor();
-                scheduleRoom(indexer, 0);
+                if (lacksIndex || indexers.containsKey(room.getId())) {
+                    RoomIndexer indexer = getIndexer(room.getId());
+                    indexer.initialLength = room.getLength();
+                    indexer.searchedLength = 0;
+                    indexer.storeCursor();
+                    scheduleRoom(indexer, 0);
+                }
             }
         }
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
@@ -105,6 +117,16 @@ final class InviteIndexer {
                 scheduleRoom(indexer, DELAY_MILLIS);
             }
         });
+    }
+
+    /** Returns whether the row was absent. */
+    private boolean addMarker(int rowType) {
+        byte[] key = Table.INVITE_INDEX.createKey(rowType);
+        boolean isAbsent = context.store().get(key) == null;
+        if (isAbsent) {
+            context.store().put(key, new byte[0]);
+        }
+        return isAbsent;
     }
 
     void handleDecline(Room room, String userId) {
@@ -212,7 +234,7 @@ final class InviteIndexer {
         /** The number of state events that have been read. */
         int indexedCount;
 
-        /** The length of the log that was stored without this index, and how much of it has been searched for declines. */
+        /** The length of the log that an earlier release stored, and how much of it has been searched for declines. */
         int initialLength;
 
         int searchedLength;
@@ -390,6 +412,9 @@ final class InviteIndexer {
         private void examineInvite(Room room, OutboundInvite invite, boolean needsReport) {
             OutboundInvite updated = invite.withState(findCurrentId(room, invite), invite.redactionCount());
             boolean isChanged = !updated.equals(invite);
+            if (!updated.isPending() && invite.isWrittenBy(context.getServerName())) {
+                publisher.repeatIfDisplaced(room, invite.userId(), invite.inviteId());
+            }
             if (needsReport
                     || (invite.progress() == Progress.UNREPORTED ? needsSubstitute(room, updated) : isChanged)) {
                 table.putInvite(updated.markQueued());

@@ -77,7 +77,7 @@ final class InviteSelector {
         if (room == null || member == null || member.getMembership() != Membership.INVITE) {
             return false;
         }
-        return declines.isDeclined(roomId, member.getId())
+        return declines.isDeclined(userId, roomId, member.getId())
                 || Declines.isDeclined(context.store(), member)
                 || (!isFollowed(room)
                         && table.listReports(userId, roomId, member.getId()).stream()
@@ -89,8 +89,9 @@ final class InviteSelector {
     /** Returns the state of the one invite that {@code reports} are about. */
     State computeState(List<StoredReport> reports) {
         StoredReport latest = Collections.max(reports, StoredReport.PRECEDENCE);
-        if (declines.isDeclined(latest.getRoomId(), latest.getInviteId())
-                || declines.isDeclined(latest.getRoomId(), latest.report().currentId())) {
+        if (declines.isDeclined(latest.getUserId(), latest.getRoomId(), latest.getInviteId())
+                || declines.isDeclined(
+                        latest.getUserId(), latest.getRoomId(), latest.report().currentId())) {
             return State.DECLINED;
         }
         Room room = context.rooms().findRoom(latest.getRoomId());

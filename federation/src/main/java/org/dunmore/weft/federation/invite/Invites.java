@@ -17,6 +17,7 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RemoteFailureException;
@@ -68,7 +69,8 @@ public final class Invites {
 
         builder = new ReportBuilder(context);
         sender = new ReportSender(context, peers, outbox, outbound, builder);
-        indexer = new InviteIndexer(context, outbound, gateway.getRecovery(), sender::handleChange);
+        publisher = new DeclinePublisher(context, peers, gateway, declines);
+        indexer = new InviteIndexer(context, outbound, gateway.getRecovery(), publisher, sender::handleChange);
         responder = new InviteResponder(outbound, builder, sender);
         selector = new InviteSelector(context, reports, declines);
         inbox = new InviteInbox(context, reports, selector, this::handleReportsChanged);
@@ -83,7 +85,6 @@ public final class Invites {
                 () -> gateway.getRecovery().isReady(null) && indexer.hasIndexedStoredRooms());
         withdrawals = new RequestedWithdrawals(context, gateway, peers::isStorageAvailable);
         declineSender = new DeclineSender(context, outbox, withdrawals, reports, declines);
-        publisher = new DeclinePublisher(context, peers, gateway, declines);
 
         indexer.startIndexing();
         context.rooms().addDeletionListener(inbox::recordEndedInvites);
@@ -93,6 +94,13 @@ public final class Invites {
         context.rooms().getRooms().forEach(room -> publisher.scheduleLeaves(room, 0));
         context.rooms().addTypeListener(EventTypes.ERASURE, this::handleErasureEvent);
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
+    }
+
+    /** Returns a description of each stored report that the next start will delete. */
+    public static List<String> listUnreadableReports(KeyValueStore store) {
+        return ReportTable.scanReports(store, StoredReport::decode).stream()
+                .map(ReportTable.UnreadableRow::formatDescription)
+                .toList();
     }
 
     public InviteBundles getBundles() {

@@ -2,8 +2,10 @@ package org.dunmore.weft.federation.invite;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.event.EventId;
@@ -24,13 +26,15 @@ final class OwnDeclines {
         return RoomId.read(new ByteReader(key, 1, key.length));
     }
 
+    /** The key includes the user, because a hostile server can report one invite ID for several. In data format 7 it does not. */
     void addDecline(String userId, RoomId roomId, EventId inviteId) {
-        store.put(startKey(roomId).writeBytes(inviteId.toBytes()).toByteArray(), userId.getBytes(UTF_8));
+        store.put(startKey(roomId, inviteId).writeString(userId).toByteArray(), userId.getBytes(UTF_8));
     }
 
-    boolean isDeclined(RoomId roomId, @Nullable EventId inviteId) {
+    boolean isDeclined(String userId, RoomId roomId, @Nullable EventId inviteId) {
         return inviteId != null
-                && store.get(startKey(roomId).writeBytes(inviteId.toBytes()).toByteArray()) != null;
+                && Stream.of(startKey(roomId, inviteId).writeString(userId), startKey(roomId, inviteId))
+                        .anyMatch(key -> Arrays.equals(store.get(key.toByteArray()), userId.getBytes(UTF_8)));
     }
 
     Set<String> listUserIds(RoomId roomId) {
@@ -40,6 +44,10 @@ final class OwnDeclines {
             return true;
         });
         return userIds;
+    }
+
+    private static ByteWriter startKey(RoomId roomId, EventId inviteId) {
+        return startKey(roomId).writeBytes(inviteId.toBytes());
     }
 
     private static ByteWriter startKey(RoomId roomId) {

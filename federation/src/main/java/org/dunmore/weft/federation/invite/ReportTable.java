@@ -9,12 +9,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.Message.Invite;
+import org.slf4j.LoggerFactory;
 
 /** The {@link StoredReport}s, by user and room, and by source. */
 final class ReportTable {
@@ -28,16 +32,43 @@ final class ReportTable {
         static final Usage NONE = new Usage(0, 0, 0);
     }
 
+    record UnreadableRow(byte[] key, String sourceName, long number, String violation) {
+        String formatDescription() {
+            return "an unreadable report of an invite from " + sourceName + " (" + violation + ")";
+        }
+    }
+
     private final KeyValueStore store;
     private final Map<String, Usage> usageBySource = new TreeMap<>();
     private long lastNumber;
 
     ReportTable(KeyValueStore store) {
         this.store = store;
-        store.scanPrefix(startKey(USER_ROW).toByteArray(), (_, value) -> {
-            countReport(value, 1);
+        scanReports(store, value -> countReport(value, 1)).forEach(this::deleteUnreadableRow);
+    }
+
+    /** Returns the rows for which {@code decoder} throws {@link MalformedDataException}. Release 0.4.0 could write them. */
+    static List<UnreadableRow> scanReports(KeyValueStore store, Consumer<byte[]> decoder) {
+        List<UnreadableRow> rows = new ArrayList<>();
+        store.scanPrefix(startKey(USER_ROW).toByteArray(), (key, value) -> {
+            try {
+                decoder.accept(value);
+            } catch (MalformedDataException e) {
+                ByteReader header = new ByteReader(value);
+                rows.add(new UnreadableRow(key, header.readTrustedString(), header.readLong(), e.getMessage()));
+            }
             return true;
         });
+        return rows;
+    }
+
+    /** The source repeats a report that it still holds, because the digests of the next connection differ. */
+    private void deleteUnreadableRow(UnreadableRow row) {
+        LoggerFactory.getLogger(ReportTable.class).warn("deleting {}", row.formatDescription());
+        store.delete(row.key);
+        for (boolean isPending : List.of(true, false)) {
+            store.delete(createSourceKey(row.sourceName, isPending, row.number));
+        }
     }
 
     Usage getUsage(String sourceName) {
@@ -95,10 +126,11 @@ final class ReportTable {
         byte[] key = createUserKey(report);
         byte[] value = report.encode();
         if (!Arrays.equals(store.get(key), value)) {
+            // This decodes the value, so an unreadable one is refused before any write.
+            countReport(value, 1);
             deleteReport(report);
             store.put(key, value);
             store.put(createSourceKey(report), key);
-            countReport(value, 1);
         }
     }
 
@@ -140,9 +172,11 @@ final class ReportTable {
     }
 
     private static byte[] createSourceKey(StoredReport report) {
-        return startSourceKey(report.sourceName(), report.isPending())
-                .writeLong(report.number())
-                .toByteArray();
+        return createSourceKey(report.sourceName(), report.isPending(), report.number());
+    }
+
+    private static byte[] createSourceKey(String sourceName, boolean isPending, long number) {
+        return startSourceKey(sourceName, isPending).writeLong(number).toByteArray();
     }
 
     private static ByteWriter startRoomKey(String userId, RoomId roomId) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -35,13 +34,20 @@ public final class StrippedState {
     static List<EventBody> buildForInvite(KeyValueStore store, Room room, int position) {
         RoomState state = room.getCurrentState();
         EventBody invite = Contents.redactIfTargeted(store, room, position);
-        List<EventBody> stripped = Stream.concat(
+        Stream<EventBody> description = Stream.concat(
                         DESCRIPTION_TYPES.stream().map(type -> state.get(type, "")),
                         Stream.ofNullable(state.get(EventTypes.MEMBER, invite.sender())))
                 .filter(Objects::nonNull)
-                .map(event -> Contents.redactIfTargeted(store, room, event.getPosition()))
-                .filter(body -> body.content().length <= Invite.MAX_CONTENT_BYTES)
-                .collect(Collectors.toCollection(ArrayList::new));
+                .map(event -> Contents.redactIfTargeted(store, room, event.getPosition()));
+        return removeOversizedContent(
+                Stream.concat(description, Stream.of(invite)).toList());
+    }
+
+    /** Omits the events above {@link Invite#MAX_CONTENT_BYTES}. The last one, the invite, is reduced to its membership instead. */
+    private static List<EventBody> removeOversizedContent(List<EventBody> bodies) {
+        List<EventBody> stripped = new ArrayList<>(bodies);
+        EventBody invite = stripped.removeLast();
+        stripped.removeIf(body -> body.content().length > Invite.MAX_CONTENT_BYTES);
         stripped.add(
                 invite.content().length <= Invite.MAX_CONTENT_BYTES
                         ? invite
@@ -54,12 +60,13 @@ public final class StrippedState {
         return new Invite(
                 invite.roomId(),
                 invite.eventId(),
-                invite.strippedState().stream()
+                // A redaction serializes the content again, which can lengthen its numbers.
+                removeOversizedContent(invite.strippedState().stream()
                         .map(body ->
                                 other.strippedState().stream().anyMatch(candidate -> hasSameContent(body, candidate))
                                         ? body
                                         : Contents.redactBody(body))
-                        .toList());
+                        .toList()));
     }
 
     private static boolean hasSameContent(EventBody first, EventBody second) {

@@ -218,6 +218,8 @@ public final class Mailbox implements MailboxGateway {
 
     private void importRecords(MailboxMessage.RecordList list) {
         if (context.isStorageAvailable()) {
+            // A malformed record refuses the list, so it must be found before the first write.
+            list.records().forEach(DeviceRecord::parseRecord);
             list.records().forEach(context.records()::importRecord);
         }
     }

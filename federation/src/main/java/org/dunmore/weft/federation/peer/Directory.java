@@ -140,7 +140,7 @@ public final class Directory {
     public void addRevocation(Revocation revocation) {
         ByteWriter record = new ByteWriter().writeByte(REVOCATION_RECORD);
         revocation.write(record);
-        addRecord(record.toByteArray());
+        handleRecords(new DirectoryRecords(List.of(record.toByteArray())));
     }
 
     /** Returns whether {@code certificate} is neither revoked nor replaced by a later generation. */
@@ -232,13 +232,18 @@ public final class Directory {
                         missing.stream().mapToLong(record -> record.length).sum());
     }
 
-    /** Verifies and stores the unknown records, and returns the cost. Throws {@link MalformedDataException}. */
+    /** Stores the unknown records, and returns the cost. Throws {@link MalformedDataException}, before any write, for an invalid one. */
     public long handleRecords(DirectoryRecords message) {
-        long cost = 0;
-        for (byte[] record : message.records()) {
+        List<Runnable> updates = message.records().stream()
+                .filter(record -> !records.containsKey(hashRecord(record)))
+                .map(this::verifyRecord)
+                .toList();
+        long cost =
+                (long) RECORD_COST * updates.size() + 2L * (message.records().size() - updates.size());
+        for (Runnable update : updates) {
             int formerVersion = version;
             int formerCount = records.size();
-            cost += addRecord(record) ? RECORD_COST : 2;
+            update.run();
             cost += version != formerVersion && records.size() == formerCount ? REPLACEMENT_COST : 0;
         }
         return cost;
@@ -248,23 +253,28 @@ public final class Directory {
         return record[0] == REVOCATION_RECORD;
     }
 
-    /** Returns whether the record was unknown and had to be verified. */
-    private boolean addRecord(byte[] record) {
-        if (records.containsKey(hashRecord(record))) {
-            return false;
-        }
+    /** Returns the action that stores {@code record}. */
+    private Runnable verifyRecord(byte[] record) {
         ByteReader reader = new ByteReader(record);
-        switch (reader.readByte()) {
-            case DESCRIPTOR_RECORD -> addDescriptor(reader, record);
-            case REVOCATION_RECORD -> addRevocation(reader, record);
+        Runnable update = switch (reader.readByte()) {
+            case DESCRIPTOR_RECORD -> {
+                Descriptor descriptor = Descriptor.readVerified(reader, context.trustRoot());
+                yield () -> addDescriptor(descriptor, record);
+            }
+            case REVOCATION_RECORD -> {
+                Revocation revocation = Revocation.read(reader);
+                MalformedDataException.requireRule(
+                        context.trustRoot().isValid(revocation),
+                        "revocation is not signed by the federation's root key");
+                yield () -> addRevocation(revocation, record);
+            }
             default -> throw new MalformedDataException("unknown directory record type " + record[0]);
-        }
-        return true;
+        };
+        reader.requireEnd();
+        return update;
     }
 
-    private void addDescriptor(ByteReader reader, byte[] record) {
-        Descriptor descriptor = Descriptor.readVerified(reader, context.trustRoot());
-        reader.requireEnd();
+    private void addDescriptor(Descriptor descriptor, byte[] record) {
         String name = descriptor.certificate().name();
         Descriptor known = getPeer(name).descriptor;
         if (known != null && name.equals(context.getServerName())) {
@@ -286,12 +296,7 @@ public final class Directory {
         }
     }
 
-    private void addRevocation(ByteReader reader, byte[] record) {
-        Revocation revocation = Revocation.read(reader);
-        reader.requireEnd();
-        if (!context.trustRoot().isValid(revocation)) {
-            throw new MalformedDataException("revocation is not signed by the federation's root key");
-        }
+    private void addRevocation(Revocation revocation, byte[] record) {
         if (revokedKeys.add(revocation.key())) {
             context.store().put(createRevocationKey(revocation.key()), record);
             indexRecord(record);

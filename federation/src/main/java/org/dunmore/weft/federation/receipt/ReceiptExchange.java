@@ -1,5 +1,6 @@
 package org.dunmore.weft.federation.receipt;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,7 +118,9 @@ public final class ReceiptExchange implements ReceiptGate {
     public void applyBundleMessage(String writerName, Message.ReadReceipts message) {
         Room room = context.rooms().findRoom(message.roomId());
         if (room != null && sharesRoom(room, writerName) && message.body() instanceof Batch batch) {
-            batch.receipts().forEach(receipt -> importReceipt(room, receipt));
+            batch.receipts().stream()
+                    .filter(receipt -> store.checkReceipt(room, receipt) == ReceiptStore.Outcome.VALID)
+                    .forEach(receipt -> importReceipt(room, receipt));
         }
     }
 
@@ -131,30 +134,35 @@ public final class ReceiptExchange implements ReceiptGate {
                 cost += inventory.entries().size();
             }
             case Batch batch -> {
-                batch.receipts().forEach(receipt -> receiveReceipt(channel, receipt));
+                receiveBatch(channel, batch);
                 cost += (long) SIGNATURE_COST * batch.receipts().size();
             }
         }
         return cost;
     }
 
-    private void receiveReceipt(ReceiptChannel source, ReadReceipt receipt) {
-        switch (importReceipt(source.room, receipt)) {
-            case STORED -> source.cancelReceipt(receipt.subject());
-            case OUTDATED -> {}
-            case UNKNOWN_SUBJECT -> source.scheduleRetry(scheduler.getNow());
-            case FORGED ->
-                throw new MalformedDataException("invalid signature on the read receipt of " + receipt.subject());
+    private void receiveBatch(ReceiptChannel source, Batch batch) {
+        List<ReadReceipt> validReceipts = new ArrayList<>();
+        for (ReadReceipt receipt : batch.receipts()) {
+            switch (store.checkReceipt(source.room, receipt)) {
+                case VALID -> validReceipts.add(receipt);
+                case OUTDATED -> {}
+                case UNKNOWN_SUBJECT -> source.scheduleRetry(scheduler.getNow());
+                case FORGED ->
+                    throw new MalformedDataException("invalid signature on the read receipt of " + receipt.subject());
+            }
+        }
+        for (ReadReceipt receipt : validReceipts) {
+            importReceipt(source.room, receipt);
+            source.cancelReceipt(receipt.subject());
         }
     }
 
-    private ReceiptStore.Outcome importReceipt(Room room, ReadReceipt receipt) {
-        ReceiptStore.Outcome outcome = store.importReceipt(room, receipt);
-        if (outcome == ReceiptStore.Outcome.STORED) {
+    private void importReceipt(Room room, ReadReceipt receipt) {
+        if (store.storeIfNewer(room, receipt)) {
             getChannels(room).forwardReceipt(receipt.subject());
             listener.accept(room, receipt.subject());
         }
-        return outcome;
     }
 
     private boolean mayExchange(ReceiptChannel channel) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the highest version of each subject's receipt. */
 final class ReceiptStore {
     enum Outcome {
-        STORED,
+        VALID,
         OUTDATED,
         /** The subject is not joined, or the key is not the current one. This server or the sender may lag. */
         UNKNOWN_SUBJECT,
@@ -84,12 +84,11 @@ final class ReceiptStore {
         return receipt;
     }
 
-    Outcome importReceipt(Room room, ReadReceipt receipt) {
+    Outcome checkReceipt(Room room, ReadReceipt receipt) {
         if (!hasKnownSubject(room, receipt, ReceiptGate.namesReaders(room))) {
             return Outcome.UNKNOWN_SUBJECT;
         }
-        ReadReceipt stored = findReceipt(room, receipt.subject());
-        if (stored != null && stored.generation() == receipt.generation() && stored.version() >= receipt.version()) {
+        if (isOutdated(room, receipt)) {
             return Outcome.OUTDATED;
         }
         if (!receipt.isSignedBy(
@@ -98,8 +97,21 @@ final class ReceiptStore {
                 room.getId())) {
             return Outcome.FORGED;
         }
-        writeReceipt(room, receipt);
-        return Outcome.STORED;
+        return Outcome.VALID;
+    }
+
+    /** Stores a {@link Outcome#VALID} receipt, and returns false if a later one was stored since its check. */
+    boolean storeIfNewer(Room room, ReadReceipt receipt) {
+        boolean isNewer = !isOutdated(room, receipt);
+        if (isNewer) {
+            writeReceipt(room, receipt);
+        }
+        return isNewer;
+    }
+
+    private boolean isOutdated(Room room, ReadReceipt receipt) {
+        ReadReceipt stored = findReceipt(room, receipt.subject());
+        return stored != null && stored.generation() == receipt.generation() && stored.version() >= receipt.version();
     }
 
     private boolean hasKnownSubject(Room room, ReadReceipt receipt, boolean namesReaders) {

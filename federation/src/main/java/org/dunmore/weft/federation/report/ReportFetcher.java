@@ -63,6 +63,7 @@ final class ReportFetcher {
                 "a batch of reports answers no request");
         endRequest();
         topic.budget.chargeFetched(connection.getPeer(), batch);
+        List<Report> verifiedReports = new ArrayList<>();
         for (Report report : batch.reports()) {
             Report.Header header = report.computeHeader();
             if (isFetchable(header) && store.acceptsReports()) {
@@ -70,9 +71,15 @@ final class ReportFetcher {
                 MalformedDataException.requireRule(
                         report.isSignedBy(store.getKind(), signer.key()),
                         "invalid signature on a report of " + signer.name());
-                store.putReport(report);
+                verifiedReports.add(report);
             } else {
                 offeredHeaders.putIfAbsent(header.id(), header);
+            }
+        }
+        for (Report report : verifiedReports) {
+            // An earlier report of the batch may be a later version of this one.
+            if (isFetchable(report.computeHeader())) {
+                store.putReport(report);
             }
         }
         return (long) VERIFICATION_COST * batch.reports().size();

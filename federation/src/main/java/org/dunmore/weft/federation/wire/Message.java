@@ -363,6 +363,8 @@ public sealed interface Message {
 
     /** Asks a server that holds the room to publish {@code decline}. */
     record InviteDecline(RoomId roomId, Decline decline) implements InviteMessage {
+        public static final String FEATURE = "declines";
+
         @Override
         public EventId getInviteId() {
             return decline.inviteId();

@@ -1,13 +1,24 @@
 package org.dunmore.weft.lab.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.event.Decline;
+import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.view.RoomView;
+import org.dunmore.weft.federation.invite.StrippedState;
+import org.dunmore.weft.federation.wire.Message;
+import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +109,82 @@ class DeclineTest {
     }
 
     @Test
+    void concurrentInviteIsRepeatedIfTheDeclinedOneWinsTheMerge() {
+        fixture.splitNetwork(0);
+        fixture.setMembership(0, 2, "invite");
+        // Each repetition is deeper and later than the invite of server 0.
+        for (int count = 0; count < 3; count++) {
+            fixture.setMembership(1, 2, "invite");
+            simulation.runFor(5000);
+        }
+        declineInvite();
+        assertThat(fixture.isDeclined(1, invitee)).isTrue();
+
+        healNetwork();
+        assertThat(fixture.isDeclined(1, invitee)).isFalse();
+        assertThat(fixture.listInviteIds(2)).hasSize(1);
+
+        declineInvite();
+        simulation.runFor(Simulation.CONVERGENCE_MILLIS);
+        assertThat(fixture.isDeclined(0, invitee)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void declineOfAForgedInviteWithTheSameIdEndsNoOtherInvite(boolean forgesRoom) {
+        SimulatedUser decliner = forgesRoom ? invitee : fixture.getServer(2).getUser("other");
+        RoomId roomId = forgesRoom ? new RoomId(EventId.ZERO) : fixture.roomId();
+        Message.Invite forged = new Message.Invite(
+                roomId,
+                inviteId,
+                List.of(StrippedState.createMemberBody(fixture.getUser(3).id(), decliner.id(), Membership.INVITE)));
+        List<Decline> declines = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.InviteDecline message) {
+                declines.add(message.decline());
+            }
+        });
+        fixture.restartServer(
+                3,
+                server -> Fixture.rewriteMessages(server, message -> switch (message) {
+                    case Message.Query _ -> new Message.InviteReport(forged, 1, inviteId, 0);
+                    case Message.Pull _ -> new Message.Ping();
+                    default -> message;
+                }));
+        SimulatedServer forger = fixture.getServer(3);
+        forger.getProcess().runTask(() -> {
+            var _ = forger.getNode().sendQuery(invitee.server().getName(), new byte[0]);
+        });
+        simulation.runFor(5000);
+        decliner.declineInvite(roomId);
+        simulation.runFor(5000);
+
+        authorErasure(declines.getFirst().createBody());
+        simulation.runFor(10_000);
+
+        assertThat(fixture.isDeclined(0, invitee)).isFalse();
+        assertThat(fixture.listInviteIds(2)).containsExactly(inviteId);
+    }
+
+    @Test
+    void declineWithTheSignatureOfDataFormat7IsValid() {
+        ServerIdentity signer = invitee.server().getIdentity();
+        byte[] signedBytes = new ByteWriter()
+                .writeBytes("weft decline v1\0".getBytes(UTF_8))
+                .writeBytes(inviteId.toBytes())
+                .toByteArray();
+
+        authorErasure(new Decline(
+                        inviteId,
+                        signer.signingKey().sign(signedBytes),
+                        signer.certificate().encoded())
+                .createBody());
+        simulation.runFor(5000);
+
+        assertThat(fixture.isDeclined(0, invitee)).isTrue();
+    }
+
+    @Test
     void oneDeclineEndsTheInvitesOfTwoServers() {
         EventId secondId = fixture.setMembership(0, 2, "invite");
         simulation.runFor(5000);
@@ -185,11 +272,14 @@ class DeclineTest {
     }
 
     private void authorDecline(int signerIndex) {
-        Decline decline = Decline.signDecline(fixture.getServer(signerIndex).getIdentity(), inviteId);
+        Decline decline = Decline.signDecline(
+                fixture.getServer(signerIndex).getIdentity(), fixture.roomId(), invitee.id(), inviteId);
+        authorErasure(decline.createBody());
+    }
+
+    private void authorErasure(EventBody body) {
         SimulatedServer publisher = fixture.getServer(1);
-        publisher
-                .getProcess()
-                .runTask(() -> publisher.getNode().getRooms().authorErasure(fixture.getRoom(1), decline.createBody()));
+        publisher.getProcess().runTask(() -> publisher.getNode().getRooms().authorErasure(fixture.getRoom(1), body));
     }
 
     private void declineInvite() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.Json;
@@ -240,6 +241,23 @@ class LegacyInviteTest {
         fixture.awaitConvergence(0, 1, 2);
     }
 
+    @Test
+    void declineThatDataFormat7CouldNotVerifyIsIndexed() {
+        fixture.setMembership(0, 1, "invite");
+        simulation.runFor(10_000);
+        fixture.getUser(1).declineInvite(fixture.roomId());
+        simulation.runFor(10_000);
+        fixture.splitNetwork(1);
+
+        changeStore(0, store -> {
+            store.listKeys(Table.DECLINE_EVENTS.createKey()).forEach(store::delete);
+            store.delete(Table.INVITE_INDEX.createKey(3));
+        });
+        simulation.runFor(5000);
+
+        assertThat(fixture.isDeclined(0, fixture.getUser(1))).isTrue();
+    }
+
     private void changeStore(int index, Consumer<KeyValueStore> change) {
         ServerProcess process = fixture.getServer(index).getProcess();
         process.runTask(() -> {
@@ -252,7 +270,8 @@ class LegacyInviteTest {
 
     private void hideFeatures(int index) {
         List<String> features = Protocol.FEATURES.stream()
-                .filter(name -> !name.equals(Message.InviteReport.FEATURE) && !name.equals(Message.Pull.FEATURE))
+                .filter(Predicate.not(List.of(
+                        Message.InviteReport.FEATURE, Message.InviteDecline.FEATURE, Message.Pull.FEATURE)::contains))
                 .toList();
         fixture.restartServer(
                 index,

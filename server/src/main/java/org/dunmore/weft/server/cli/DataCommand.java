@@ -104,9 +104,10 @@ abstract class DataCommand implements Callable<Integer> {
             FileOwnership.rejectRootUnlessOwner(config.dataDirectory());
             requireAccess(config.dataDirectory());
             DiskRepair.requireMatchWithMirror(config.dataDirectory());
-            return "Verified "
-                    + verifyDirectory(config.dataDirectory(), new MediaDirectory(config.dataDirectory()), config)
-                    + describeMissingUploads(listMissingUploads(config.dataDirectory(), config));
+            String content =
+                    verifyDirectory(config.dataDirectory(), new MediaDirectory(config.dataDirectory()), config);
+            DataVerifier.requireReadableRows(config.dataDirectory());
+            return "Verified " + content + describeMissingUploads(listMissingUploads(config.dataDirectory(), config));
         }
     }
 

@@ -19,6 +19,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoreRepair;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.federation.invite.Invites;
 import org.dunmore.weft.server.config.ConfigException;
 
 /** Checks a database that no server has open: checksums, certificates, hashes, signatures, verdicts and indexes. */
@@ -51,6 +52,17 @@ public final class DataVerifier {
                     : e;
         } catch (MalformedDataException e) {
             throw new ConfigException(directory + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    /** Throws {@link ConfigException} for rows that a start deletes. They prevent neither a backup nor a restore. */
+    public static void requireReadableRows(Path directory) {
+        try (Database database = Database.openForVerification(directory)) {
+            List<String> descriptions = Invites.listUnreadableReports(new OverlayStore(database));
+            if (!descriptions.isEmpty()) {
+                throw new ConfigException(directory + " holds " + String.join(", ", descriptions)
+                        + "; the next start of the server deletes that");
+            }
         }
     }
 
