@@ -35,7 +35,7 @@ final class BatchInbox {
                 && !BatchReceipt.isAcknowledged(store, batch.queueId(), batch.previousPosition())) {
             return BatchOutcome.UNUSABLE;
         }
-        boolean isNew = !hasNumber(origin, batch.payloadId());
+        boolean isNew = !hasNumber(origin, batch.payloadId()) && !isForgottenReplay(batch);
         if (isNew) {
             long now = context.getScheduler().getNow();
             TokenBucket budget =
@@ -60,10 +60,23 @@ final class BatchInbox {
         return store.get(createKey(origin, number)) != null;
     }
 
+    /** Returns whether the ID of the batch may have been evicted, and the receipts show that its position is not new. */
+    private boolean isForgottenReplay(Batch batch) {
+        String origin = batch.queueId().origin();
+        return countNumbers(origin) > MAX_NUMBERS_PER_ORIGIN - EVICTED_NUMBER_COUNT
+                && store.listKeys(createKey(origin, 0), createKey(origin, batch.payloadId()), 1)
+                        .isEmpty()
+                && BatchReceipt.mayBeAcknowledged(store, batch.queueId(), batch.position());
+    }
+
+    private int countNumbers(String origin) {
+        byte[] storedCount = store.get(startKey(origin).toByteArray());
+        return storedCount == null ? 0 : new ByteReader(storedCount).readVarint();
+    }
+
     private void addNumber(String origin, long number) {
         byte[] countKey = startKey(origin).toByteArray();
-        byte[] storedCount = store.get(countKey);
-        int count = storedCount == null ? 0 : new ByteReader(storedCount).readVarint();
+        int count = countNumbers(origin);
         if (count >= MAX_NUMBERS_PER_ORIGIN) {
             store.listKeys(createKey(origin, 0), createKey(origin, Long.MAX_VALUE), EVICTED_NUMBER_COUNT)
                     .forEach(store::delete);

@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.mailbox;
 
+import java.util.Arrays;
+import java.util.List;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -46,6 +48,14 @@ record BatchReceipt(QueueId queueId, long position, byte[] signedBytes) {
     /** Returns whether {@code position} is 0 or a stored receipt covers it. */
     static boolean isAcknowledged(KeyValueStore store, QueueId queueId, long position) {
         return position == 0 || position <= getAcknowledgedPosition(store, Series.fromPosition(queueId, position));
+    }
+
+    /** Like {@link #isAcknowledged}, but also true for a series whose receipt later ones have displaced. */
+    static boolean mayBeAcknowledged(KeyValueStore store, QueueId queueId, long position) {
+        byte[] key = createKey(Series.fromPosition(queueId, position));
+        List<byte[]> keys = store.listKeys(startKey(queueId).toByteArray());
+        return isAcknowledged(store, queueId, position)
+                || (keys.size() >= MAX_SERIES_PER_QUEUE && Arrays.compareUnsigned(key, keys.getFirst()) < 0);
     }
 
     static void deleteReceipts(KeyValueStore store, QueueId queueId) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -79,6 +80,25 @@ public final class Mailbox implements MailboxGateway {
     }
 
     @Override
+    public void sendRecord(String userId, Set<String> destinations) {
+        Stream.of(context.records().findRecord(userId), context.records().findPatch(userId))
+                .filter(record -> record != null && context.isStorageAvailable())
+                .forEach(record -> publisher.queueRecord(record, destinations));
+    }
+
+    @Override
+    public Freshness getFreshness(String userId) {
+        return context.records().getFreshness(userId);
+    }
+
+    @Override
+    public void setFreshness(String userId, Freshness freshness) {
+        if (context.isStorageAvailable()) {
+            context.records().setFreshness(userId, freshness);
+        }
+    }
+
+    @Override
     public boolean hasRecord(String userId) {
         return context.records().getLastVersion(userId) != 0;
     }
@@ -104,7 +124,10 @@ public final class Mailbox implements MailboxGateway {
     @Override
     public CompletableFuture<MailboxGateway.Availability> fetchRecords(String serverName, Collection<String> userIds) {
         return requests.fetchRecords(
-                serverName, userIds.stream().flatMap(DeviceRecord::streamIds).toList());
+                serverName,
+                userIds.stream().flatMap(DeviceRecord::streamIds).toList(),
+                !userIds.stream()
+                        .allMatch(userId -> hasRecord(userId) || getFreshness(userId) != Freshness.UNCONFIRMED));
     }
 
     @Override
@@ -229,6 +252,13 @@ public final class Mailbox implements MailboxGateway {
             publisher.handleOwnRecord(record);
         } else if (record.isOfUser()) {
             context.getHandler().handleRecordChange(record.getOwner());
+            // An invitee's server knows only its inviter's, and gossip reaches no metered server.
+            publisher.queueRecord(
+                    record,
+                    context.getHandler().listInviteRoomServers(record.getOwner()).stream()
+                            .filter(name -> !name.equals(record.getOrigin())
+                                    && context.peers().isMetered(name))
+                            .toList());
         } else {
             wakeOutboundQueue(record.subject());
         }

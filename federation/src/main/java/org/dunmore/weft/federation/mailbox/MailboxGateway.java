@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.mailbox;
 
 import java.util.Collection;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,30 @@ public interface MailboxGateway {
         UNKNOWN
     }
 
+    /** What the server of a remote user has said about that user's record. Stored rows have the ordinal. */
+    enum Freshness {
+        UNCONFIRMED,
+        /** It has answered, so a missing record means that the user had no keys. */
+        CONFIRMED,
+        /** It has answered, but may not have sent this server the later changes. */
+        OUTDATED
+    }
+
     /** Starts the mailbox. Call it once, before the first poll. */
     void startMailbox(MailboxHandler handler);
 
     /** Publishes the record of the local {@code userId} soon, if its body has changed. */
     void invalidateRecord(String userId);
 
+    /** Queues the record of {@code userId} for the servers in {@code destinations}, which may have missed its last change. */
+    void sendRecord(String userId, Set<String> destinations);
+
     boolean hasRecord(String userId);
+
+    Freshness getFreshness(String userId);
+
+    /** Does nothing while the disk is full. */
+    void setFreshness(String userId, Freshness freshness);
 
     /** Returns null if this server has no record of {@code userId}. */
     byte @Nullable [] findRecordBody(String userId);
@@ -34,7 +52,7 @@ public interface MailboxGateway {
     /** Returns the result of {@link MailboxHandler#createPatchBody} that is newer than the record, or null. */
     byte @Nullable [] findPatchBody(String userId);
 
-    /** Fetches newer records from their origin. Completes within a few seconds, with {@code REACHABLE} if it has answered. */
+    /** Fetches newer records from their origin. Completes within a few seconds, or about ten if a record is missing, with {@code REACHABLE} if it has answered. */
     CompletableFuture<Availability> fetchRecords(String serverName, Collection<String> userIds);
 
     Availability getAvailability(String serverName);

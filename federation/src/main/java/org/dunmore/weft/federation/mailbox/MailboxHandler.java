@@ -23,8 +23,11 @@ public interface MailboxHandler {
     /** Stores the messages in {@code payload}. May throw {@code MalformedDataException}, which discards the rest. */
     void deliverPayload(String origin, byte[] payload);
 
-    /** Returns the servers of the encrypted rooms of {@code userId}. */
+    /** Returns the servers of the encrypted rooms of {@code userId}, and those that have invited the user to one. */
     Set<String> listRoomServers(String userId);
+
+    /** Returns the servers of the encrypted rooms in which a local user's invite of the remote {@code userId} is pending. */
+    Set<String> listInviteRoomServers(String userId);
 
     /** Returns the servers of the encrypted rooms that {@code origin} and {@code destination} share. */
     Set<String> listSharedRoomServers(String origin, String destination);

@@ -40,6 +40,11 @@ final class MailboxPeers {
         return peer.isUnreachable() ? Availability.UNREACHABLE : Availability.REACHABLE;
     }
 
+    boolean isMetered(String serverName) {
+        Peer peer = findPeer(serverName);
+        return peer != null && peer.isMetered();
+    }
+
     /** Returns null unless the directory has a descriptor of the server. */
     @Nullable
     Peer findPeer(String serverName) {

@@ -1,6 +1,7 @@
 package org.dunmore.weft.federation.mailbox;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -36,6 +37,8 @@ final class RecordPublisher {
     /** A crash or a new key may have left any record outdated. */
     void startPublishing() {
         context.getHandler().listLocalUsers().forEach(changedUsers::add);
+        // A user whose last device is gone has only a record.
+        changedUsers.addAll(context.records().listUserIds(context.getServerName()));
         alarm.wakeNow();
     }
 
@@ -60,7 +63,8 @@ final class RecordPublisher {
 
     private void publishChanges() {
         alarm.wakeAfter(POLL_MILLIS);
-        if (!context.isStorageAvailable() || !context.serverLog().areRowsReady()) {
+        // A full disk admits only the removal of keys, which must not wait for space.
+        if (!context.serverLog().areRowsReady()) {
             return;
         }
         if (!deferredUsers.isEmpty() && hasAllRows()) {
@@ -74,6 +78,7 @@ final class RecordPublisher {
         if (!changedUsers.isEmpty()) {
             alarm.wakeAfter(1);
         } else if (!hasPublishedLoss
+                && context.isStorageAvailable()
                 && (hasLostBatches || recovery.isLossSuspected())
                 && context.records().hasOrigin(serverName)
                 && recovery.isReady(null)) {
@@ -126,6 +131,11 @@ final class RecordPublisher {
                 context.records().getLastVersion(owner),
                 body);
         context.records().putRecord(record);
+        queueRecord(record, recipients);
+    }
+
+    void queueRecord(DeviceRecord record, Collection<String> recipients) {
+        String owner = record.getOwner();
         for (String recipient : recipients) {
             Availability availability = context.peers().getAvailability(recipient);
             if (!recipient.equals(context.getServerName())

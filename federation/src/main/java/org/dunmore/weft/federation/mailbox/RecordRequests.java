@@ -21,6 +21,9 @@ final class RecordRequests {
 
     private static final long FETCH_TIMEOUT_MILLIS = 2000;
 
+    /** Matrix's default timeout of a key query. It covers a first connection, whose round trip is unknown. */
+    private static final long MISSING_RECORD_TIMEOUT_MILLIS = 10_000;
+
     /** Those of TCP, TLS, the greeting and the request, and two spare ones. */
     private static final int FETCH_ROUND_TRIPS = 6;
 
@@ -82,22 +85,32 @@ final class RecordRequests {
                 .thenApply(reply -> reply instanceof MailboxMessage.RecordList list ? list.answeredCount() : 0);
     }
 
-    /** See {@link MailboxGateway#fetchRecords}. */
-    CompletableFuture<Availability> fetchRecords(String serverName, List<Long> recordIds) {
+    /** See {@link MailboxGateway#fetchRecords}. With {@code isRecordMissing}, it waits for a peer that is not known to be unreachable. */
+    CompletableFuture<Availability> fetchRecords(String serverName, List<Long> recordIds, boolean isRecordMissing) {
         Peer peer = context.peers().findPeer(serverName);
         if (peer == null) {
             context.peerManager().requestDirectory();
             return CompletableFuture.completedFuture(Availability.UNKNOWN);
         }
         CompletableFuture<Availability> result = new CompletableFuture<>();
+        long startMillis = scheduler.getNow()
+                + (long) FETCH_ROUND_TRIPS * Math.max(peer.getRoundTripMillis(), peer.getEndToEndRoundTripMillis());
         scheduler.scheduleAction(
-                scheduler.getNow() + FETCH_TIMEOUT_MILLIS + (long) FETCH_ROUND_TRIPS * peer.getRoundTripMillis(),
-                () -> result.complete(
-                        context.peers().getAvailability(serverName) == Availability.UNSUPPORTED
-                                ? Availability.UNSUPPORTED
-                                : Availability.UNREACHABLE));
+                startMillis + FETCH_TIMEOUT_MILLIS,
+                () -> checkTimeout(
+                        serverName, startMillis + (isRecordMissing ? MISSING_RECORD_TIMEOUT_MILLIS : 0), result));
         continueFetch(peer, recordIds, result);
         return result;
+    }
+
+    private void checkTimeout(String serverName, long deadlineMillis, CompletableFuture<Availability> result) {
+        Availability availability = context.peers().getAvailability(serverName);
+        if (availability != Availability.REACHABLE || scheduler.getNow() >= deadlineMillis) {
+            result.complete(availability == Availability.UNSUPPORTED ? availability : Availability.UNREACHABLE);
+        } else if (!result.isDone()) {
+            scheduler.scheduleAction(
+                    scheduler.getNow() + CONNECT_POLL_MILLIS, () -> checkTimeout(serverName, deadlineMillis, result));
+        }
     }
 
     private void cancelRequest(RequestKey key) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -33,6 +34,7 @@ final class RecordStore {
 
     private static final int INDEX_ROW = 0;
     private static final int RECORD_ROW = 1;
+    private static final int FRESHNESS_ROW = 2;
     private static final int BUCKET_DEPTH = 2;
     private static final int BUCKET_SHIFT = IdRange.ID_BITS - BUCKET_DEPTH * IdRange.DIGIT_BITS;
 
@@ -102,6 +104,37 @@ final class RecordStore {
     /** Returns the higher version of the record and the patch of {@code owner}, or 0. */
     long getLastVersion(String owner) {
         return DeviceRecord.streamIds(owner).mapToLong(this::getVersion).max().orElseThrow();
+    }
+
+    MailboxGateway.Freshness getFreshness(String userId) {
+        byte[] value = store.get(createKey(FRESHNESS_ROW, DeviceRecord.computeId(userId)));
+        return MailboxGateway.Freshness.values()[value == null ? 0 : value[0]];
+    }
+
+    void setFreshness(String userId, MailboxGateway.Freshness freshness) {
+        if (getFreshness(userId) != freshness) {
+            store.put(createKey(FRESHNESS_ROW, DeviceRecord.computeId(userId)), new byte[] {
+                (byte) List.of(MailboxGateway.Freshness.values()).indexOf(freshness)
+            });
+        }
+    }
+
+    /** Returns the users of {@code origin} who have a record or a patch. */
+    List<String> listUserIds(String origin) {
+        List<Long> recordIds = new ArrayList<>();
+        store.scanPrefix(Table.DEVICE_RECORDS.createKey(INDEX_ROW), (key, value) -> {
+            ByteReader reader = new ByteReader(value);
+            reader.readVarlong();
+            if (reader.readTrustedString().equals(origin)) {
+                recordIds.add(ByteReader.getLong(key, key.length - Long.BYTES));
+            }
+            return true;
+        });
+        return recordIds.stream()
+                .flatMap(recordId -> Stream.ofNullable(findRecord(recordId)))
+                .filter(DeviceRecord::isOfUser)
+                .map(DeviceRecord::getOwner)
+                .toList();
     }
 
     /** Stores a record if it is newer, signed by its origin's current key, and within that server's quota. */

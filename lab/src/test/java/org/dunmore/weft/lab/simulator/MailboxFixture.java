@@ -27,6 +27,7 @@ final class MailboxFixture {
 
     final Simulation simulation;
     final Fixture fixture;
+    Set<String> inviteRoomServers = Set.of();
     private int lastNumber;
 
     MailboxFixture(Simulation simulation) {
@@ -187,6 +188,11 @@ final class MailboxFixture {
         @Override
         public Set<String> listRoomServers(String userId) {
             return Set.of();
+        }
+
+        @Override
+        public Set<String> listInviteRoomServers(String userId) {
+            return inviteRoomServers;
         }
 
         @Override

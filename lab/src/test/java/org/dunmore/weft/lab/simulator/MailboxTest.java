@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.mailbox.Mailbox;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
@@ -375,6 +377,91 @@ class MailboxTest {
         assertThat(fetchRecord(0, 3)).isEqualTo(MailboxGateway.Availability.UNREACHABLE);
     }
 
+    @Test
+    void firstFetchOutlastsAHandshakeOverALongRoundTrip() {
+        simulation.selectServers(2, 3).forEach(server -> server.setMetered(true));
+        startServers();
+        mail.publishKeys(3, "keys");
+        simulation.runFor(30_000);
+        // The reply is as late as one behind three handshakes over a satellite.
+        simulation.getServer(3).getProcess().setPaused(true);
+        CompletableFuture<MailboxGateway.Availability> result = startFetch(2, 3);
+        simulation.runFor(2500);
+        simulation.getServer(3).getProcess().setPaused(false);
+
+        assertThat(simulation.awaitResult(result)).isEqualTo(MailboxGateway.Availability.REACHABLE);
+    }
+
+    @Test
+    void inviterPassesAnInviteesRecordToAMeteredMember() {
+        simulation.getServer(3).setMetered(true);
+        startServers();
+        mail.inviteRoomServers = Set.of(mail.getName(3));
+        mail.publishKeys(0, "keys");
+        simulation.runFor(30_000);
+
+        assertThat(mail.hasCurrentKeys(3, 0)).isTrue();
+    }
+
+    @Test
+    void removalOfKeysIsPublishedFromAFullDisk() {
+        startServers();
+        mail.publishKeys(0, "two devices");
+        simulation.runFor(30_000);
+        simulation.getServer(0).getProcess().setStorageAvailable(false);
+        mail.publishKeys(0, "one");
+        simulation.runFor(30_000);
+
+        assertThat(mail.hasCurrentKeys(1, 0)).isTrue();
+    }
+
+    @Test
+    void newServerKeySignsTheRecordOfAUserWithoutKeys() {
+        startServers();
+        String userId = "@suspended:" + mail.getName(3);
+        mail.publishKeys(3, userId, new byte[1]);
+        simulation.runFor(30_000);
+        fixture.splitNetwork(3);
+        mail.publishKeys(3, userId, new byte[0]);
+        simulation.runFor(10_000);
+        fixture.restartServer(3, SimulatedServer::replaceKey);
+        simulation.getNetwork().healNetwork();
+        simulation.runFor(120_000);
+
+        assertThat(mail.getMailbox(0).findRecordBody(userId)).isEmpty();
+    }
+
+    @Test
+    void batchIsNotAppliedAgainAfterItsPayloadIdIsEvicted() {
+        List<MailboxMessage> batches = new ArrayList<>();
+        Fixture.rewriteMessages(simulation.getServer(0), message -> {
+            if (batches.isEmpty() && message instanceof Message.Mailbox(MailboxMessage.SignedBatch batch)) {
+                batches.add(batch);
+            }
+            return message;
+        });
+        startServers();
+        mail.sendMessages(0, 1, 1);
+        awaitEmptyQueues();
+        // The count of kept IDs is set as after weeks of traffic, so that the next payload evicts the oldest ones.
+        simulation
+                .getServer(1)
+                .getProcess()
+                .runTask(() -> mail.getStore(1)
+                        .put(
+                                Table.MAILBOX_APPLIED
+                                        .startKey()
+                                        .writeString(mail.getName(0))
+                                        .toByteArray(),
+                                new ByteWriter().writeVarint(32_768).toByteArray()));
+        mail.sendMessages(0, 1, 1);
+        awaitEmptyQueues();
+
+        simulation.getServer(1).getProcess().runTask(() -> mail.getMailbox(1).applyBundleMessage(batches.getFirst()));
+
+        assertThat(mail.listReceived(0, 1)).isEqualTo(mail.listSent(0, 1));
+    }
+
     private void replaceKeyAndWipePeer(boolean restoresBackup) {
         startServers();
         mail.publishKeys(3, "keys");
@@ -407,6 +494,10 @@ class MailboxTest {
     }
 
     private MailboxGateway.Availability fetchRecord(int index, int ownerIndex) {
+        return simulation.awaitResult(startFetch(index, ownerIndex));
+    }
+
+    private CompletableFuture<MailboxGateway.Availability> startFetch(int index, int ownerIndex) {
         List<CompletableFuture<MailboxGateway.Availability>> results = new ArrayList<>();
         String owner = mail.getName(ownerIndex);
         simulation
@@ -414,7 +505,7 @@ class MailboxTest {
                 .getProcess()
                 .runTask(() -> results.add(
                         mail.getMailbox(index).fetchRecords(owner, List.of(MailboxFixture.getUserId(owner)))));
-        return simulation.awaitResult(results.getFirst());
+        return results.getFirst();
     }
 
     private void startServers() {

@@ -3,8 +3,10 @@ package org.dunmore.weft.server.client;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
@@ -16,6 +18,11 @@ final class FakeMailbox implements MailboxGateway {
     final Map<String, MailboxGateway.Availability> availabilities = new HashMap<>();
     final Map<String, byte[]> recordBodies = new HashMap<>();
     final Map<String, byte[]> patchBodies = new HashMap<>();
+    final Map<String, Freshness> freshnessByUser = new HashMap<>();
+
+    /** The servers that are marked unreachable until they are dialed. */
+    final Set<String> healedNames = new HashSet<>();
+
     MailboxHandler handler;
     boolean isFull;
     private final List<Runnable> deliveries = new ArrayList<>();
@@ -28,6 +35,19 @@ final class FakeMailbox implements MailboxGateway {
 
     @Override
     public void invalidateRecord(String userId) {}
+
+    @Override
+    public void sendRecord(String userId, Set<String> destinations) {}
+
+    @Override
+    public Freshness getFreshness(String userId) {
+        return freshnessByUser.getOrDefault(userId, Freshness.UNCONFIRMED);
+    }
+
+    @Override
+    public void setFreshness(String userId, Freshness freshness) {
+        freshnessByUser.put(userId, freshness);
+    }
 
     @Override
     public boolean hasRecord(String userId) {
@@ -46,9 +66,17 @@ final class FakeMailbox implements MailboxGateway {
 
     @Override
     public CompletableFuture<MailboxGateway.Availability> fetchRecords(String serverName, Collection<String> userIds) {
+        if (healedNames.remove(serverName)) {
+            availabilities.put(serverName, MailboxGateway.Availability.REACHABLE);
+        }
         if (getAvailability(serverName) == MailboxGateway.Availability.REACHABLE) {
-            userIds.forEach(userId ->
-                    recordBodies.put(userId, peers.get(serverName).handler.createRecordBody(userId)));
+            for (String userId : userIds) {
+                byte[] body = peers.get(serverName).handler.createRecordBody(userId);
+                // An origin publishes no record of a user who has never had keys.
+                if (body.length > 0 || hasRecord(userId)) {
+                    recordBodies.put(userId, body);
+                }
+            }
         }
         return CompletableFuture.completedFuture(getAvailability(serverName));
     }

@@ -9,6 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
 import org.dunmore.weft.federation.mailbox.MailboxHandler;
 import org.dunmore.weft.server.client.ApiFixture.Reply;
@@ -220,6 +224,116 @@ class RemoteKeysTest {
         mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
         mailbox.recordBodies.put(bo.user.id, "{\"device_keys\":{\"D\":{\"device_id\":7}}}".getBytes(UTF_8));
         assertThat(amal.queryKeys(bo.user.id).get("failures").propertyNames()).containsExactly("b.test");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REACHABLE", "UNREACHABLE"})
+    void deviceWithoutAKeyIsNoFailureOfItsServer(Availability availability) {
+        TestDevice bot = new TestDevice(remoteServer.registerUser("bot"));
+        amal.queryKeys(bot.user.id);
+        mailbox.availabilities.put("b.test", availability);
+
+        amal.user
+                .post("/keys/claim", "{'one_time_keys':{'@bot:b.test':{'" + bot.id + "':'signed_curve25519'}}}")
+                .assertBody("{'one_time_keys':{},'failures':{}}");
+    }
+
+    @Test
+    void memberWithoutKeysIsNoFailureOfItsServerInASplit() {
+        remoteServer.registerUser("di");
+        amal.user.createRoom("{'invite':['@di:b.test']," + TestDevice.ENCRYPTED_STATE + "}");
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+
+        JsonNode response = amal.queryKeys("@di:b.test");
+
+        assertThat(response.get("failures")).isEmpty();
+        assertThat(response.get("device_keys").propertyNames()).containsExactly("@di:b.test");
+        assertThat(amal.queryKeys("@ed:b.test").get("failures").propertyNames()).containsExactly("b.test");
+    }
+
+    @Test
+    void serverThatIsMarkedUnreachableIsDialedForAUserWithoutAFallbackKey() {
+        TestDevice bot = new TestDevice(remoteServer.registerUser("bot"));
+        bot.uploadKeys("one_time_keys", "a").assertOk();
+        amal.queryKeys(bot.user.id);
+        mailbox.availabilities.put("b.test", Availability.UNREACHABLE);
+        assertThat(amal.claimKey(bot)).isEqualTo("a");
+        mailbox.healedNames.add("b.test");
+
+        amal.user
+                .post("/createRoom", "{'invite':['@bot:b.test']," + TestDevice.ENCRYPTED_STATE + "}")
+                .assertOk();
+    }
+
+    @Test
+    void inviteesRecordGoesToItsInviterAndFromThereToTheRoom() {
+        String roomId = createDirectChat().getString("room_id");
+        remoteServer.gateway.invitesByUser.put(
+                bo.user.id,
+                List.of(new RoomGateway.RemoteInvite(
+                        RoomId.parse(roomId),
+                        EventId.ZERO,
+                        List.of(
+                                new EventBody(amal.user.id, "m.room.encryption", "", "{}".getBytes(UTF_8)),
+                                new EventBody(amal.user.id, "m.room.member", bo.user.id, "{}".getBytes(UTF_8))))));
+
+        ApiFixture.runOnLoop(() -> {
+            assertThat(remoteServer.gateway.mailbox.handler.listRoomServers(bo.user.id))
+                    .containsExactly("a.test");
+            assertThat(mailbox.handler.listInviteRoomServers(bo.user.id)).containsExactly("a.test", "b.test");
+        });
+    }
+
+    @Test
+    void rejoinFetchesTheRecordsOfAllMembers() {
+        String roomId = createDirectChat().getString("room_id");
+        remoteServer.pullFrom(server, roomId);
+        bo.user.joinRoom(roomId).assertOk();
+        server.pullFrom(remoteServer, roomId);
+        amal.user
+                .put("/rooms/" + roomId + "/state/m.room.power_levels", "{'invite':0}")
+                .assertOk();
+        amal.user.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        amal.readSync();
+        ApiFixture.awaitScheduledTasks(4500);
+        remoteServer.pullFrom(server, roomId);
+        bo.user
+                .post("/keys/upload", "{'fallback_keys':{'signed_curve25519:b':{'key':'second'}}}")
+                .assertOk();
+        remoteServer.gateway.mailbox.availabilities.put("a.test", Availability.REACHABLE);
+        remoteServer.gateway.mailbox.peers.put("a.test", mailbox);
+        bo.user.changeMembership(roomId, "invite", amal.user.id).assertOk();
+        server.pullFrom(remoteServer, roomId);
+
+        amal.user.joinRoom(roomId).assertOk();
+        ApiFixture.awaitScheduledTasks(4500);
+
+        ApiFixture.runOnLoop(() -> assertThat(new String(mailbox.findRecordBody(bo.user.id), UTF_8))
+                .contains("second"));
+    }
+
+    @Test
+    void deviceChangesAreReportedAfterAMergeHasDroppedTheEncryption() {
+        String roomId = amal.user.createRoom(
+                "{'invite':['@bo:b.test'],'power_level_content_override':{'users':{'@bo:b.test':100}}}");
+        remoteServer.pullFrom(server, roomId);
+        bo.user.joinRoom(roomId).assertOk();
+        server.pullFrom(remoteServer, roomId);
+        remoteServer.gateway.mailbox.availabilities.put("a.test", Availability.REACHABLE);
+        remoteServer.gateway.mailbox.peers.put("a.test", mailbox);
+        bo.user
+                .put("/rooms/" + roomId + "/state/m.room.encryption", TestDevice.ENCRYPTION)
+                .assertOk();
+        amal.user
+                .put("/rooms/" + roomId + "/state/m.room.power_levels", "{'users':{}}")
+                .assertOk();
+        remoteServer.pullFrom(server, roomId);
+        bo.user.get("/rooms/" + roomId + "/state/m.room.encryption").assertError(404, "M_NOT_FOUND");
+        bo.readSync();
+
+        ApiFixture.runOnLoop(() -> remoteServer.gateway.mailbox.handler.handleRecordChange(amal.user.id));
+
+        assertThat(bo.readDeviceList("changed")).containsExactly(amal.user.id);
     }
 
     private Reply createDirectChat() {

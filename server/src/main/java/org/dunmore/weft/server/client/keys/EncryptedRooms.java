@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -23,7 +24,10 @@ import org.dunmore.weft.core.state.StateCategory;
 import org.dunmore.weft.core.state.StateEvent;
 import org.jspecify.annotations.Nullable;
 
-/** The encrypted rooms and their members, which are the joined and the invited users. It follows state changes on demand. */
+/**
+ * The rooms that have ever been encrypted, because clients go on encrypting if a merge drops that event, and their members,
+ * which are the joined and the invited users. It follows state changes on demand.
+ */
 public final class EncryptedRooms {
 
     /** A room whose state has once been larger is searched at each query, because a member can invite invented users. */
@@ -35,9 +39,10 @@ public final class EncryptedRooms {
     private final Set<IndexedRoom> largeRooms = new LinkedHashSet<>();
     private final SequencedSet<Room> changedRooms = new LinkedHashSet<>();
     private BiConsumer<IndexedRoom, String> membershipListener = (_, _) -> {};
+    private Consumer<IndexedRoom> entryListener = _ -> {};
     private boolean hasIndexed;
 
-    /** One room at its last indexed state, which is empty while the room is not encrypted. */
+    /** One room at its last indexed state. */
     static final class IndexedRoom {
         final Set<String> localMembers = new LinkedHashSet<>();
         private final Room room;
@@ -67,6 +72,18 @@ public final class EncryptedRooms {
 
         boolean hasMember(String userId) {
             return isMember(state.getMembership(userId));
+        }
+
+        /** Returns whether a user of {@code serverName} has sent the pending invite of {@code userId}. */
+        boolean isInvitedBy(String userId, String serverName) {
+            StateEvent member = state.get(EventTypes.MEMBER, userId);
+            return member != null
+                    && member.getMembership() == Membership.INVITE
+                    && Identifiers.isUserOfServer(member.getSender(), serverName);
+        }
+
+        private boolean hasJoinedLocalMember() {
+            return localMembers.stream().anyMatch(userId -> state.getMembership(userId) == Membership.JOIN);
         }
 
         Stream<String> streamMembers() {
@@ -107,6 +124,11 @@ public final class EncryptedRooms {
         membershipListener = membershipListener.andThen(listener);
     }
 
+    /** Sets the callback for each room that {@link #updateIndex} finds joined, and in which no local user was joined. */
+    void setEntryListener(Consumer<IndexedRoom> listener) {
+        entryListener = listener;
+    }
+
     static Set<String> collectServers(Stream<IndexedRoom> rooms) {
         return rooms.flatMap(room -> room.getServers().stream()).collect(Collectors.toCollection(TreeSet::new));
     }
@@ -132,10 +154,7 @@ public final class EncryptedRooms {
                     || !room.getStateGraph()
                             .listEventsOfKey(EventTypes.ENCRYPTION, "")
                             .isEmpty()) {
-                RoomState state = room.getCurrentState();
-                updateRoom(
-                        indexedRooms.computeIfAbsent(room, IndexedRoom::new),
-                        isEncrypted(state) ? state : RoomState.EMPTY);
+                updateRoom(indexedRooms.computeIfAbsent(room, IndexedRoom::new), room.getCurrentState());
             }
         }
         hasIndexed = true;
@@ -143,6 +162,7 @@ public final class EncryptedRooms {
 
     private void updateRoom(IndexedRoom room, RoomState state) {
         RoomState oldState = room.state;
+        boolean wasJoined = room.hasJoinedLocalMember();
         room.state = state;
         if (state.size() > MAX_INDEXED_STATE_SIZE) {
             largeRooms.add(room);
@@ -160,6 +180,9 @@ public final class EncryptedRooms {
                 membershipListener.accept(room, userId);
             }
         });
+        if (hasIndexed && !wasJoined && room.hasJoinedLocalMember()) {
+            entryListener.accept(room);
+        }
     }
 
     private void updateMember(IndexedRoom room, String userId, boolean isMember) {

@@ -94,13 +94,15 @@ public final class EncryptionPolicy {
                     + ": each room key costs 1.4 kB for each device");
         }
         return remoteKeys
-                .refreshRecords(newMembers)
+                .refreshRecords(newMembers, remoteKeys::hasFallbackKey)
                 .thenAccept(availabilities -> newMembers.forEach(userId -> {
                     String serverName = Identifiers.getServerName(userId);
                     Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
                     requireMailbox(serverName, availability);
                     if (availability == Availability.UNREACHABLE) {
                         requireFallbackKey(userId);
+                    } else {
+                        remoteKeys.confirmIfKeyless(userId);
                     }
                 }));
     }
@@ -118,8 +120,7 @@ public final class EncryptionPolicy {
     }
 
     private void requireFallbackKey(String userId) {
-        UserKeys keys = remoteKeys.findUserKeys(userId);
-        if (keys == null || keys.object().path(UserKeys.FALLBACK_KEYS).isEmpty()) {
+        if (!remoteKeys.hasFallbackKey(userId)) {
             throw new MatrixException(
                     502,
                     "M_UNKNOWN",

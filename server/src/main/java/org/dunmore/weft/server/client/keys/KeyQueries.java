@@ -21,12 +21,15 @@ import org.dunmore.weft.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Answers {@code /keys/query} and {@code /keys/claim}. A user whose keys are unknown is a failure, never an empty list. */
+/**
+ * Answers {@code /keys/query} and {@code /keys/claim}. A client skips every user of a server in {@code failures}, so that names
+ * a server only if it is unreachable and a user's keys are unknown. Unknown keys are never an empty list.
+ */
 final class KeyQueries {
     private static final int MAX_USERS_PER_REQUEST = 10_000;
     private static final int MAX_CLAIMS_PER_REQUEST = 4096;
 
-    // The records that one response reads. Further users are failures, which clients query again.
+    // The records that one response reads. Further users are omitted, so clients query them again.
     private static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_RESPONSE_BYTES_PER_SERVER = 1 << 20;
 
@@ -78,12 +81,15 @@ final class KeyQueries {
         Map<String, Integer> byteCounts = new HashMap<>();
         AtomicInteger totalBytes = new AtomicInteger();
         return remoteKeys
-                .refreshRecords(deviceIdsByUser.keySet())
+                .refreshRecords(deviceIdsByUser.keySet(), remoteKeys::hasRecordOrIsKeyless)
                 .thenCompose(availabilities -> runInSlices(deviceIdsByUser, (userId, deviceIds) -> {
                     String serverName = Identifiers.getServerName(userId);
                     if (byteCounts.getOrDefault(serverName, 0) > MAX_RESPONSE_BYTES_PER_SERVER
                             || totalBytes.get() > MAX_RESPONSE_BYTES) {
-                        addFailure(response, userId);
+                        // A failure blocks no server of which the response has a user.
+                        if (byteCounts.getOrDefault(serverName, 0) > 0) {
+                            addFailure(response, userId);
+                        }
                         return;
                     }
                     UserKeys keys = findUserKeys(userId);
@@ -93,6 +99,7 @@ final class KeyQueries {
                     Availability availability = availabilities.getOrDefault(serverName, Availability.REACHABLE);
                     // An earlier release stores no keys.
                     if (keys != null
+                            || remoteKeys.isKeyless(userId)
                             || availability == Availability.REACHABLE
                             || availability == Availability.UNSUPPORTED) {
                         addUserKeys(
@@ -124,7 +131,7 @@ final class KeyQueries {
                             ? claimedKeys.get(device)
                             : remoteKeys.findFallbackKey(device, algorithm);
                     addClaimedKey(response, device, key);
-                    if (key == null) {
+                    if (key == null && remoteKeys.isUnknownAndUnreachable(device.userId())) {
                         addFailure(response, device.userId());
                     }
                 }))

@@ -44,7 +44,9 @@ public final class KeysApi {
         policy = new EncryptionPolicy(context, remoteKeys);
 
         new RecordPrefetcher(context, rooms).startPrefetching();
-        context.gateway().getMailbox().startMailbox(new KeyMailboxHandler(localKeys, changes, messages, rooms));
+        KeyMailboxHandler handler = new KeyMailboxHandler(context, localKeys, changes, messages, rooms);
+        context.gateway().getMailbox().startMailbox(handler);
+        handler.startAnsweringInvites();
         remoteQueries.addHandler(RemoteKeys.CLAIM_QUERY, queries::answerRemoteClaim);
         localKeys.addChangeListener(userId -> context.gateway().getMailbox().invalidateRecord(userId));
         localKeys.addChangeListener(changes::handleKeyChange);

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Freshness;
 import org.dunmore.weft.server.ServerContext;
 
 /** Fetches the records of the members of encrypted rooms before a client needs them, because a metered server gets no others. */
@@ -18,10 +19,14 @@ final class RecordPrefetcher {
     private static final int MAX_SERVERS_PER_ROUND = 8;
     private static final int MAX_USERS_PER_SERVER = 1024;
 
+    /** Nothing else may dial a server that is marked unreachable, so one round in this many asks those too. */
+    private static final int ROUNDS_PER_RETRY = 15;
+
     private final ServerContext context;
     private final EncryptedRooms rooms;
     private final MailboxGateway mailbox;
     private final Map<String, Set<String>> usersByServer = new LinkedHashMap<>();
+    private int roundCount;
 
     RecordPrefetcher(ServerContext context, EncryptedRooms rooms) {
         this.context = context;
@@ -32,14 +37,25 @@ final class RecordPrefetcher {
     void startPrefetching() {
         rooms.addMembershipListener((room, userId) -> {
             if (room.hasMember(userId)) {
-                addUser(userId);
+                invalidateUser(userId);
             }
         });
+        // No server has sent this one the changes during its absence.
+        rooms.setEntryListener(room -> room.streamMembers().forEach(this::invalidateUser));
         scheduleRound(() -> rooms.streamRooms()
                 .filter(room -> !room.localMembers.isEmpty())
                 .flatMap(EncryptedRooms.IndexedRoom::streamMembers)
-                .filter(userId -> !mailbox.hasRecord(userId))
+                .filter(userId -> !mailbox.hasRecord(userId) || mailbox.getFreshness(userId) == Freshness.OUTDATED)
                 .forEach(this::addUser));
+    }
+
+    /** The stored mark repeats the request after a restart. */
+    private void invalidateUser(String userId) {
+        if (!Identifiers.isUserOfServer(userId, context.serverName())
+                && (mailbox.hasRecord(userId) || mailbox.getFreshness(userId) == Freshness.CONFIRMED)) {
+            mailbox.setFreshness(userId, Freshness.OUTDATED);
+        }
+        addUser(userId);
     }
 
     private void addUser(String userId) {
@@ -65,8 +81,10 @@ final class RecordPrefetcher {
 
     private void fetchRecords() {
         rooms.updateIndex();
+        boolean isRetry = ++roundCount % ROUNDS_PER_RETRY == 0;
         for (String serverName : usersByServer.keySet().stream()
-                .filter(name -> mailbox.getAvailability(name) == Availability.REACHABLE)
+                .filter(name -> mailbox.getAvailability(name) == Availability.REACHABLE
+                        || (isRetry && mailbox.getAvailability(name) == Availability.UNREACHABLE))
                 .limit(MAX_SERVERS_PER_ROUND)
                 .toList()) {
             Set<String> users = requireNonNull(usersByServer.remove(serverName));
@@ -76,6 +94,9 @@ final class RecordPrefetcher {
                     .thenAccept(availability -> {
                         if (availability == Availability.UNREACHABLE) {
                             users.forEach(this::addUser);
+                        } else if (availability == Availability.REACHABLE) {
+                            users.removeAll(usersByServer.getOrDefault(serverName, Set.of()));
+                            users.forEach(userId -> mailbox.setFreshness(userId, Freshness.CONFIRMED));
                         }
                     });
         }

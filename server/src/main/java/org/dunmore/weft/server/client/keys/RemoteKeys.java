@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.federation.mailbox.MailboxGateway;
 import org.dunmore.weft.federation.mailbox.MailboxGateway.Availability;
+import org.dunmore.weft.federation.mailbox.MailboxGateway.Freshness;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.account.Devices;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -48,6 +50,32 @@ final class RemoteKeys {
         return mailbox.hasRecord(userId) ? findUserKeys(userId, mailbox.findPatchBody(userId)) : null;
     }
 
+    /** Returns whether the user has no record, and the user's server has once confirmed that. */
+    boolean isKeyless(String userId) {
+        return !mailbox.hasRecord(userId) && mailbox.getFreshness(userId) != Freshness.UNCONFIRMED;
+    }
+
+    boolean hasRecordOrIsKeyless(String userId) {
+        return mailbox.hasRecord(userId) || isKeyless(userId);
+    }
+
+    boolean isUnknownAndUnreachable(String userId) {
+        return !hasRecordOrIsKeyless(userId)
+                && mailbox.getAvailability(Identifiers.getServerName(userId)) != Availability.REACHABLE;
+    }
+
+    boolean hasFallbackKey(String userId) {
+        UserKeys keys = findUserKeys(userId);
+        return keys != null && !keys.object().path(UserKeys.FALLBACK_KEYS).isEmpty();
+    }
+
+    /** Call it when {@link #refreshRecords} has found the server of a new member reachable. */
+    void confirmIfKeyless(String userId) {
+        if (!Identifiers.isUserOfServer(userId, context.serverName()) && !hasRecordOrIsKeyless(userId)) {
+            mailbox.setFreshness(userId, Freshness.CONFIRMED);
+        }
+    }
+
     /** Returns the replicated record with {@code patchBody} applied, or null if either is malformed. */
     @Nullable
     UserKeys findUserKeys(String userId, byte @Nullable [] patchBody) {
@@ -62,9 +90,11 @@ final class RemoteKeys {
 
     /**
      * Asks the servers of the remote users among {@code userIds} for newer records, and completes with the availability of
-     * each. If a server is {@code REACHABLE}, those of its users who have no record have no keys.
+     * each. If a server is {@code REACHABLE}, those of its users who have no record have no keys. It waits for a server that
+     * is marked unreachable only if one of its users fails {@code isAnswerable}.
      */
-    CompletableFuture<Map<String, Availability>> refreshRecords(Collection<String> userIds) {
+    CompletableFuture<Map<String, Availability>> refreshRecords(
+            Collection<String> userIds, Predicate<String> isAnswerable) {
         Map<String, List<String>> usersByServer =
                 new HashMap<>(userIds.stream().collect(Collectors.groupingBy(Identifiers::getServerName)));
         usersByServer.remove(context.serverName());
@@ -74,11 +104,15 @@ final class RemoteKeys {
             Availability availability = mailbox.getAvailability(serverName);
             availabilities.put(serverName, availability);
             if ((availability == Availability.REACHABLE && usersByServer.size() <= MAX_REFRESHED_SERVERS)
-                    || !users.stream().allMatch(mailbox::hasRecord)) {
+                    || !users.stream()
+                            .allMatch(availability == Availability.REACHABLE ? mailbox::hasRecord : isAnswerable)) {
                 fetches.add(context.gateway()
                         .getMailbox()
                         .fetchRecords(serverName, users)
                         .thenAccept(result -> availabilities.put(serverName, result)));
+            } else if (availability == Availability.UNREACHABLE && usersByServer.size() <= MAX_REFRESHED_SERVERS) {
+                // The mark may be older than a heal. A late record is reported as a change of the device list.
+                var _ = mailbox.fetchRecords(serverName, users);
             }
         });
         CompletableFuture<Void> completion = CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new));
@@ -96,7 +130,9 @@ final class RemoteKeys {
         algorithms.forEach((device, algorithm) -> {
             String serverName = Identifiers.getServerName(device.userId());
             if (!serverName.equals(context.serverName())
-                    && mailbox.getAvailability(serverName) == Availability.REACHABLE) {
+                    && (mailbox.getAvailability(serverName) == Availability.REACHABLE
+                            || (mailbox.getAvailability(serverName) == Availability.UNREACHABLE
+                                    && lacksFallbackKey(device, algorithm)))) {
                 ObjectNode request = requestsByServer.computeIfAbsent(serverName, _ -> JsonFields.createObject());
                 request.withObjectProperty(device.userId()).put(device.deviceId(), algorithm);
                 if (JsonFields.serializeValue(request).length > MAX_CLAIM_QUERY_BYTES) {
@@ -138,18 +174,25 @@ final class RemoteKeys {
 
     private CompletableFuture<?> sendClaim(
             String serverName, ObjectNode request, Map<DeviceAddress, ObjectNode> claimedKeys) {
-        return queries.sendQuery(
-                serverName, CLAIM_QUERY, JsonFields.createObject().set(KeyQueries.ONE_TIME_KEYS, request), response -> {
-                    request.forEachEntry((userId, devices) -> devices.forEachEntry((deviceId, algorithm) -> {
-                        ObjectNode keys = KeyUploadEndpoint.parsePrekeys(
-                                response.getObject(KeyQueries.ONE_TIME_KEYS).getObjectOrEmpty(userId), deviceId);
-                        ObjectNode key = UserKeys.selectKey(keys, algorithm.stringValue());
-                        if (key != null) {
-                            claimedKeys.put(new DeviceAddress(userId, deviceId), key);
-                        }
-                    }));
-                    return response;
-                });
+        return queries.limitWaitInSplit(
+                serverName,
+                queries.sendQuery(
+                        serverName,
+                        CLAIM_QUERY,
+                        JsonFields.createObject().set(KeyQueries.ONE_TIME_KEYS, request),
+                        response -> {
+                            request.forEachEntry((userId, devices) -> devices.forEachEntry((deviceId, algorithm) -> {
+                                ObjectNode keys = KeyUploadEndpoint.parsePrekeys(
+                                        response.getObject(KeyQueries.ONE_TIME_KEYS)
+                                                .getObjectOrEmpty(userId),
+                                        deviceId);
+                                ObjectNode key = UserKeys.selectKey(keys, algorithm.stringValue());
+                                if (key != null) {
+                                    claimedKeys.put(new DeviceAddress(userId, deviceId), key);
+                                }
+                            }));
+                            return response;
+                        }));
     }
 
     private static JsonFields parseBody(byte @Nullable [] body) {
