@@ -1,5 +1,7 @@
 package org.dunmore.weft.federation.serverlog;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +14,6 @@ import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.RecordId;
-import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.LogMessage;
@@ -39,6 +40,9 @@ final class HostedLog {
     private final KeyValueStore store;
     private long byteCount;
 
+    /** Orders two copies of the log on one lineage of this disk. Data format 7 stored none. */
+    private long writeCount;
+
     HostedLog(KeyValueStore store, int number, String ownerName, long logId) {
         this.store = store;
         this.number = number;
@@ -47,21 +51,49 @@ final class HostedLog {
     }
 
     /** Returns the logs in {@code store} in ascending order of their numbers. */
-    static List<HostedLog> loadLogs(ReplicatedStore store) {
+    static List<HostedLog> loadLogs(KeyValueStore store) {
         List<HostedLog> logs = new ArrayList<>();
         store.scanPrefix(Table.HOSTED_LOGS.createKey(TOTALS), (key, value) -> {
             ByteReader reader = new ByteReader(value);
             HostedLog log =
                     new HostedLog(store, Table.getKeyPart(key, 1), reader.readTrustedString(), reader.readLong());
             log.byteCount = reader.readVarlong();
-            log.revision = store.createUniqueNumber();
+            log.writeCount = reader.getRemaining() > 0 ? reader.readVarlong() : 0;
             return logs.add(log);
         });
         return logs;
     }
 
+    /** Returns an empty log, which {@code logs} does not contain, if that list lacks it. */
+    static HostedLog openLog(KeyValueStore store, List<HostedLog> logs, String ownerName, long logId) {
+        return logs.stream()
+                .filter(log -> log.ownerName.equals(ownerName) && log.logId == logId)
+                .findAny()
+                .orElseGet(() -> new HostedLog(store, logs.isEmpty() ? 0 : logs.getLast().number + 1, ownerName, logId));
+    }
+
     long getByteCount() {
         return byteCount;
+    }
+
+    long getWriteCount() {
+        return writeCount;
+    }
+
+    Stream<RecordId> streamIds() {
+        return store.streamKeys(Table.HOSTED_LOGS.createKey(DIGESTS, number)).map(HostedLog::readId);
+    }
+
+    /** Returns null if the log lacks the record, or if damage has removed one of its two rows. */
+    LogMessage.@Nullable Update findRecord(RecordId id) {
+        byte[] digest = store.get(createKey(DIGESTS, id));
+        byte[] sealed = store.get(createKey(RECORDS, id));
+        return digest == null || sealed == null ? null : new LogMessage.Update(id, ByteReader.getLong(digest, 0), sealed);
+    }
+
+    /** Makes the next call of {@link #applyUpdates} store {@code count + 1}. */
+    void setWriteCount(long count) {
+        writeCount = count;
     }
 
     LogMessage.Differences compareRanges(LogMessage.Compare request) {
@@ -144,6 +176,7 @@ final class HostedLog {
                             .writeString(ownerName)
                             .writeLong(logId)
                             .writeVarint(byteCount)
+                            .writeVarint(++writeCount)
                             .toByteArray());
         }
     }

@@ -40,6 +40,7 @@ public final class LogHost {
         this.context = context;
         this.storageAvailable = storageAvailable;
         logs = HostedLog.loadLogs(context.store());
+        logs.forEach(log -> log.revision = context.store().createUniqueNumber());
     }
 
     /** Names the peer's logs, because it may have lost the list of its replicas. */
@@ -130,13 +131,8 @@ public final class LogHost {
                 && (logs.contains(log) || streamLogs(log.ownerName).count() < LogMessage.LogList.MAX_LOG_COUNT);
     }
 
-    /** Returns an empty log, which {@link #logs} does not contain, if this server does not hold it. */
     private HostedLog openLog(String ownerName, long logId) {
-        return streamLogs(ownerName)
-                .filter(log -> log.logId == logId)
-                .findAny()
-                .orElseGet(() -> new HostedLog(
-                        context.store(), logs.isEmpty() ? 0 : logs.getLast().number + 1, ownerName, logId));
+        return HostedLog.openLog(context.store(), logs, ownerName, logId);
     }
 
     LogMessage.LogList listLogs(String ownerName) {

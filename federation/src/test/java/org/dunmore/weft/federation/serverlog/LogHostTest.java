@@ -1,5 +1,9 @@
 package org.dunmore.weft.federation.serverlog;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.store.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -67,6 +71,44 @@ class LogHostTest {
         assertThat(tryWrite("a.test", 1, 1, RECORD)).isFalse();
         assertThat(tryWrite("a.test", 1, 0, new byte[0])).isTrue();
         assertThat(host.getBytesByOwner()).isEmpty();
+    }
+
+    /** The earlier copy has records 1 and 2, and the later one another value of 1, no 2, and 3. The sizes are in bytes. */
+    @ParameterizedTest
+    @CsvSource({
+        "COMPLETE, true, '11,0,30'",
+        "INCOMPLETE, true, '11,20,30'",
+        "OTHER_LINEAGE, true, '11,20,30'",
+        "COMPLETE, false, '11,20,30'",
+        "INCOMPLETE, false, '11,20,30'"
+    })
+    void mergeKeepsTheLaterCopyOfEachRecord(HostedLogMerge.Source relation, boolean isSourceLater, String expectedSizes) {
+        tryWrite("a.test", 1, 1, new byte[10]);
+        tryWrite("a.test", 1, 2, new byte[20]);
+        MemoryStore earlier = copyHostedLogs();
+        tryWrite("a.test", 1, 1, new byte[11]);
+        tryWrite("a.test", 1, 2, new byte[0]);
+        tryWrite("a.test", 1, 3, new byte[30]);
+        tryWrite("b.test", 1, 1, new byte[40]);
+        MemoryStore later = copyHostedLogs();
+        MemoryStore target = isSourceLater ? earlier : later;
+
+        HostedLogMerge.mergeLogs(isSourceLater ? later : earlier, target, relation);
+
+        List<HostedLog> logs = HostedLog.loadLogs(target);
+        assertThat(IntStream.rangeClosed(1, 3)
+                        .mapToObj(number -> logs.getFirst().findRecord(new RecordId(0, number)))
+                        .map(update -> String.valueOf(update == null ? 0 : update.sealed().length)))
+                .containsExactly(expectedSizes.split(","));
+        assertThat(logs.getLast().ownerName).isEqualTo("b.test");
+        logs.forEach(HostedLog::dropRecords);
+        assertThat(target.listKeys(Table.HOSTED_LOGS.createKey())).isEmpty();
+    }
+
+    private MemoryStore copyHostedLogs() {
+        MemoryStore copy = new MemoryStore();
+        context.store().copyTable(Table.HOSTED_LOGS, copy);
+        return copy;
     }
 
     /** Returns the number of accepted records. */
