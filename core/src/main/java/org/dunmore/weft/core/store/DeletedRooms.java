@@ -13,72 +13,6 @@ public final class DeletedRooms {
     public static final int MAX_ROWS_PER_SLICE = 1024;
     private static final int MAX_BYTES_PER_SLICE = 4 << 20;
 
-    /** The tables whose keys start with a room number. */
-    private static final List<Table> ROOM_TABLES = List.of(
-            Table.SEGMENTS,
-            Table.LONG_TEXTS,
-            Table.TAIL_ROWS,
-            Table.TEXT_BLOCKS,
-            Table.PACKS,
-            Table.EVICTED_CHUNKS,
-            Table.EVICTION_CURSORS,
-            Table.ERASED_STUBS,
-            Table.ARRIVAL_TIMES,
-            Table.RETENTION,
-            Table.PACK_RANGES,
-            Table.ORIGINS,
-            Table.ID_INDEX,
-            Table.BRANCH_INDEX,
-            Table.BRANCHES,
-            Table.UNCONFIRMED_REDACTIONS,
-            Table.UNAPPLIED_ERASURES,
-            Table.UNPUBLISHED_PROOFS,
-            Table.UNSCRUBBED_ERASURES,
-            Table.STATE_EVENTS,
-            Table.STATE_DELTAS,
-            Table.LEVEL_TABLES,
-            Table.REPAIR_BASELINES,
-            Table.REGISTER_OPERATIONS,
-            Table.REGISTER_RESOLUTIONS,
-            Table.REDACTIONS,
-            Table.SUPPRESSED_REDACTIONS,
-            Table.RETRACTIONS,
-            Table.SEAL_SWEEPS,
-            Table.RESTRICTED_ROOMS,
-            Table.ORDER_SUMMARIES,
-            Table.ORDER_BLOCKS,
-            Table.ORDER_LOCATIONS,
-            Table.BOOT_LENGTHS,
-            Table.VISIBILITY_SETTINGS,
-            Table.RELATIONS,
-            Table.THREAD_ROOTS,
-            Table.STRUCTURED_ENDS,
-            Table.RETRACTED_ERASURES,
-            Table.OUTBOX,
-            Table.HANDED_OVER_ROOMS,
-            Table.ROOM_DELETION_TIMERS,
-            Table.TOP_LEVEL_TIMERS,
-            Table.PROOF_NOTICES,
-            Table.ERASURE_REQUEST_TIMERS,
-            Table.PROOF_CURSORS,
-            Table.CITATION_BACKFILL,
-            Table.EVENT_TRANSACTIONS,
-            Table.LATE_ARRIVALS,
-            Table.SIGNED_RECEIPTS,
-            Table.UNAPPLIED_RECEIPTS,
-            Table.READER_COUNTS,
-            Table.ROOM_CHANGES,
-            Table.FEED_CURSORS,
-            Table.ROOM_TYPES,
-            Table.TYPING_STAMPS,
-            Table.MESSAGE_BLOCKS,
-            Table.ERASED_THREAD_ROOTS,
-            Table.SEARCH_FILTERS,
-            Table.OMITTED_EVENTS,
-            Table.REDACTED_MESSAGES,
-            Table.FLOODING_KEYS,
-            Table.DELIVERED_FORKS);
-
     /** The value exceeds the number of every deleted room. Each other row of the table names a room that may have rows. */
     private static final byte[] END_NUMBER_KEY = Table.DELETED_ROOMS.createKey();
 
@@ -125,12 +59,22 @@ public final class DeletedRooms {
     }
 
     private void queueSweep(int roomNumber) {
-        ROOM_TABLES.forEach(table -> queuePrefix(table, roomNumber));
-        queueScan(
-                Table.MEDIA_CITATIONS,
-                (key, _) -> ByteReader.getInt(key, key.length - 2 * Integer.BYTES) == roomNumber);
-        queueScan(Table.DECLINE_EVENTS, (_, value) -> ByteReader.getInt(value, 0) == roomNumber);
-        queueScan(Table.TRANSACTIONS, (key, _) -> isTransactionOfRoom(key, roomNumber));
+        for (Table table : Table.values()) {
+            switch (table.getRoomDeletion()) {
+                case PREFIX -> queuePrefix(table, roomNumber);
+                case SCAN -> queueScan(table, createFilter(table, roomNumber));
+                case KEEP, LISTENER -> {}
+            }
+        }
+    }
+
+    private static BiPredicate<byte[], byte[]> createFilter(Table table, int roomNumber) {
+        return switch (table) {
+            case MEDIA_CITATIONS -> (key, _) -> ByteReader.getInt(key, key.length - 2 * Integer.BYTES) == roomNumber;
+            case DECLINE_EVENTS -> (_, value) -> ByteReader.getInt(value, 0) == roomNumber;
+            case TRANSACTIONS -> (key, _) -> isTransactionOfRoom(key, roomNumber);
+            default -> throw new IllegalStateException(table + " declares RoomDeletion.SCAN, but has no filter");
+        };
     }
 
     /** A key has a device number, a room number and an endpoint. That of any room's creation has the room number 0. */

@@ -81,6 +81,15 @@ public interface KeyValueStore {
         });
     }
 
+    /** Puts all rows of {@code table} into another store, and calls its {@link #commitWritesIfLarge} after each. */
+    default void copyTable(Table table, KeyValueStore target) {
+        scanPrefix(table.createKey(), (key, value) -> {
+            target.put(key, value);
+            target.commitWritesIfLarge();
+            return true;
+        });
+    }
+
     /** Returns the keys of {@link #scanPrefix}. */
     default List<byte[]> listKeys(byte[] prefix) {
         List<byte[]> keys = new ArrayList<>();

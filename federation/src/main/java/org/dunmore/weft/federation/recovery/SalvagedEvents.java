@@ -74,7 +74,6 @@ public final class SalvagedEvents {
                 commit.run();
             }
         }
-        source.copyPrefix(Table.REISSUED_EVENTS.createKey(), target);
         source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);
         TransactionBackup.salvageTags(source, target);
         return eventCount[0];

@@ -1,7 +1,5 @@
 package org.dunmore.weft.federation.serverlog;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.codec.MalformedDataException;
@@ -17,6 +16,7 @@ import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.wire.LogMessage;
+import org.jspecify.annotations.Nullable;
 
 /** One log that this server stores for another. It is a map from record ID to ciphertext, which this server cannot read. */
 final class HostedLog {
@@ -69,7 +69,8 @@ final class HostedLog {
         return logs.stream()
                 .filter(log -> log.ownerName.equals(ownerName) && log.logId == logId)
                 .findAny()
-                .orElseGet(() -> new HostedLog(store, logs.isEmpty() ? 0 : logs.getLast().number + 1, ownerName, logId));
+                .orElseGet(
+                        () -> new HostedLog(store, logs.isEmpty() ? 0 : logs.getLast().number + 1, ownerName, logId));
     }
 
     long getByteCount() {
@@ -88,7 +89,9 @@ final class HostedLog {
     LogMessage.@Nullable Update findRecord(RecordId id) {
         byte[] digest = store.get(createKey(DIGESTS, id));
         byte[] sealed = store.get(createKey(RECORDS, id));
-        return digest == null || sealed == null ? null : new LogMessage.Update(id, ByteReader.getLong(digest, 0), sealed);
+        return digest == null || sealed == null
+                ? null
+                : new LogMessage.Update(id, ByteReader.getLong(digest, 0), sealed);
     }
 
     /** Makes the next call of {@link #applyUpdates} store {@code count + 1}. */

@@ -24,10 +24,12 @@ public final class HostedLogMerge {
     /** Calls {@link KeyValueStore#commitWritesIfLarge} of {@code target}, whose server must be stopped. */
     public static void mergeLogs(KeyValueStore source, KeyValueStore target, Source relation) {
         for (HostedLog sourceLog : HostedLog.loadLogs(source)) {
-            HostedLog targetLog = HostedLog.openLog(target, HostedLog.loadLogs(target), sourceLog.ownerName, sourceLog.logId);
+            HostedLog targetLog =
+                    HostedLog.openLog(target, HostedLog.loadLogs(target), sourceLog.ownerName, sourceLog.logId);
             long writeCount = Math.max(sourceLog.getWriteCount(), targetLog.getWriteCount());
             boolean isLater = relation == Source.OTHER_LINEAGE || sourceLog.getWriteCount() == writeCount;
-            boolean appliesDeletions = relation == Source.COMPLETE && sourceLog.getWriteCount() > targetLog.getWriteCount();
+            boolean appliesDeletions =
+                    relation == Source.COMPLETE && sourceLog.getWriteCount() > targetLog.getWriteCount();
             sourceLog.streamIds().map(sourceLog::findRecord).forEach(update -> {
                 if (update != null && (isLater || targetLog.findRecord(update.id()) == null)) {
                     applyUpdate(target, targetLog, update, writeCount);
@@ -37,7 +39,8 @@ public final class HostedLogMerge {
                 targetLog
                         .streamIds()
                         .filter(id -> sourceLog.findRecord(id) == null)
-                        .forEach(id -> applyUpdate(target, targetLog, new LogMessage.Update(id, 0, new byte[0]), writeCount));
+                        .forEach(id ->
+                                applyUpdate(target, targetLog, new LogMessage.Update(id, 0, new byte[0]), writeCount));
             }
         }
     }

@@ -1,23 +1,23 @@
 package org.dunmore.weft.federation.serverlog;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import org.dunmore.weft.core.store.Table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.dunmore.weft.core.crypto.CertificateAuthority;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.core.serverlog.RecordId;
 import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.store.MemoryStore;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.dunmore.weft.federation.wire.LogMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The byte quotas of a replica, at their real sizes. All records share one array. */
 class LogHostTest {
@@ -82,7 +82,8 @@ class LogHostTest {
         "COMPLETE, false, '11,20,30'",
         "INCOMPLETE, false, '11,20,30'"
     })
-    void mergeKeepsTheLaterCopyOfEachRecord(HostedLogMerge.Source relation, boolean isSourceLater, String expectedSizes) {
+    void mergeKeepsTheLaterCopyOfEachRecord(
+            HostedLogMerge.Source relation, boolean isSourceLater, String expectedSizes) {
         tryWrite("a.test", 1, 1, new byte[10]);
         tryWrite("a.test", 1, 2, new byte[20]);
         MemoryStore earlier = copyHostedLogs();

@@ -103,7 +103,7 @@ class FailedJoinTest {
 
     private Set<Table> listUsedTables() {
         return Stream.of(Table.values())
-                .filter(table -> table.getKind() == Table.Kind.DERIVED
+                .filter(table -> !table.getKind().isCopiedByRebuild()
                         && !invitee.server()
                                 .getProcess()
                                 .disk

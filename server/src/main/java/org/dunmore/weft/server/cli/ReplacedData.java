@@ -2,6 +2,7 @@ package org.dunmore.weft.server.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -14,6 +15,7 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.archive.HostedChunks;
 import org.dunmore.weft.federation.media.ErasedFiles;
+import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.UnverifiedAccounts;
 import org.dunmore.weft.server.client.room.Memberships;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, ServerIdentity identity) {
     private static final Logger LOG = LoggerFactory.getLogger(ReplacedData.class);
 
-    /** Copies the changes of access, the entries of uploads and an archive's chunks. Returns a line for the operator. */
+    /** Copies what each table's {@link Table.Restore} keeps, apart from salvaged rows. Returns a line for the operator. */
     String copyLaterChanges(Path databaseDirectory) {
         restored.applyWrites(UnverifiedAccounts::deleteMarks);
         restored.applyWrites(LogIndex::clearAuthorship);
@@ -54,24 +56,25 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
             return formatWarning("the previous data is not this server's");
         }
         boolean continues = replaced.getLineageId().equals(restored.getLineageId());
-        // Separate batches, so that a damaged table costs only its own part.
-        restored.applyWrites(target -> {
-            source.copyPrefix(Table.REVOCATIONS.createKey(), target);
-            copyDescriptors(source, target, continues);
-        });
-        LogInbox.copyRecords(source, identity.signingKey(), restored::applyWrites);
-        restored.applyWrites(target -> {
-            source.copyPrefix(Table.UNVERIFIED_ACCOUNTS.createKey(), target);
-            if (continues) {
-                Memberships.copyLeaveCancellations(source, target);
-            }
-        });
         Set<MediaId> backupUploadIds = Set.copyOf(MediaDirectory.listEntryIds(new OverlayStore(restored), mediaConfig));
-        restored.applyWrites(target -> MediaDirectory.copyUploadEntries(source, target, mediaConfig));
-        restored.applyWrites(target -> source.copyPrefix(Table.MEDIA_DELETIONS.createKey(), target));
+        List<String> failures = new ArrayList<>();
+        runStep(() -> LogInbox.copyRecords(source, identity.signingKey(), restored::applyWrites), failures);
+        for (Table table : Table.values()) {
+            switch (table.getRestore()) {
+                case ADD -> runStep(() -> restored.applyWrites(target -> source.copyTable(table, target)), failures);
+                case MERGE ->
+                    runStep(
+                            () -> restored.applyWrites(target -> mergeTable(table, replaced, target, continues)),
+                            failures);
+                // RestoreCommand salvages the events and what refers to them.
+                case BACKUP, SERVER_LOG, SALVAGE -> {}
+            }
+        }
         addUnlistedUploads();
         removeErasedUploads(source, backupUploadIds);
-        new HostedChunks(source).copyMissingChunks(restored::applyWrites);
+        if (!failures.isEmpty()) {
+            return formatWarning("a part of the previous data cannot be read (" + failures.getFirst() + ")");
+        }
         if (!continues || replaced.mayLackWrites()) {
             return formatWarning(
                     "accounts, logins, tokens, revocations and uploads are kept from the previous data, but that may lack changes, because it is damaged,"
@@ -79,6 +82,39 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         }
         restored.applyWrites(new Lineage(replaced.getLineageId(), true)::writeTo);
         return "\nAccounts, logins, tokens, revocations and uploads are kept from the previous data";
+    }
+
+    /** A damaged table must cost only its own rows. */
+    private static void runStep(Runnable step, List<String> failures) {
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            failures.add(e.toString());
+        }
+    }
+
+    private void mergeTable(Table table, Database replaced, KeyValueStore target, boolean continues) {
+        KeyValueStore source = new OverlayStore(replaced);
+        switch (table) {
+            case DESCRIPTORS -> copyDescriptors(source, target, continues);
+            case MEDIA_UPLOADS -> MediaDirectory.copyUploadEntries(source, target, mediaConfig);
+            case HOSTED_CHUNKS -> new HostedChunks(source).copyMissingChunks(restored::applyWrites);
+            case HOSTED_LOGS ->
+                HostedLogMerge.mergeLogs(
+                        source,
+                        target,
+                        !continues
+                                ? HostedLogMerge.Source.OTHER_LINEAGE
+                                : replaced.mayLackWrites()
+                                        ? HostedLogMerge.Source.INCOMPLETE
+                                        : HostedLogMerge.Source.COMPLETE);
+            case DEFERRED_LEAVES -> {
+                if (continues) {
+                    Memberships.copyLeaveCancellations(source, target);
+                }
+            }
+            default -> throw new IllegalStateException(table + " declares Restore.MERGE, but has no merge function");
+        }
     }
 
     /** An upload that the backup lacks has either followed the backup, or was erased before it. */

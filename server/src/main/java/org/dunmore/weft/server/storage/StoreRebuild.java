@@ -15,6 +15,7 @@ import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.federation.recovery.SalvagedEvents;
+import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PartialOutput;
 
@@ -96,14 +97,11 @@ final class StoreRebuild {
 
     private static void copyTables(KeyValueStore source, OverlayStore target) {
         for (Table table : Table.values()) {
-            if (table.getKind() != Table.Kind.DERIVED) {
-                source.scanPrefix(table.createKey(), (key, value) -> {
-                    target.put(key, value);
-                    target.commitWritesIfLarge();
-                    return true;
-                });
+            if (table.getKind().isCopiedByRebuild()) {
+                source.copyTable(table, target);
             }
         }
+        HostedLogMerge.mergeLogs(source, target, HostedLogMerge.Source.OTHER_LINEAGE);
         salvageReceipts(source, target);
         target.commitWrites();
     }
