@@ -60,8 +60,9 @@ public final class FetchScheduler {
         return eventBytes;
     }
 
+    /** A pack can have less than one byte for each event, and callers divide by {@link #getEventBytes}. */
     public void setEventBytes(int byteCount) {
-        eventBytes = byteCount;
+        eventBytes = Math.max(1, byteCount);
     }
 
     public boolean hasRecentGapPack(long now) {

@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +26,10 @@ import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
 import org.slf4j.LoggerFactory;
 
-/** The to-device messages that local devices have not acknowledged, in order of arrival. They are in the server log. */
+/**
+ * The to-device messages that local devices have not acknowledged, in order of arrival. They are in the server log. One task can
+ * write to many inboxes, so a sweep counts, evicts and deletes their messages in later tasks.
+ */
 final class DeviceInboxes {
     /** About 8,000 room keys. */
     private static final int MAX_BYTES_PER_DEVICE = 16 << 20;
@@ -33,6 +40,13 @@ final class DeviceInboxes {
     private static final int MAX_PAGE_BYTES = 1 << 20;
     private static final int MAX_CACHED_DEVICES = 16_384;
 
+    private static final int MAX_IMMEDIATE_DELETIONS = 16;
+    private static final int DELETIONS_PER_SLICE = 256;
+    private static final long FULL_DISK_RETRY_MILLIS = 10_000;
+
+    /** No user has this address. After it, a key has a deleted device and a serial number above those of its messages. */
+    private static final DeviceAddress CUTOFF_ADDRESS = new DeviceAddress("", "");
+
     private final ServerContext context;
     private final ReplicatedStore store;
     private final Consumer<String> userWaker;
@@ -41,6 +55,17 @@ final class DeviceInboxes {
     private final ChunkTable messages;
 
     private final Map<DeviceAddress, Integer> byteCounts = new LruMap<>(MAX_CACHED_DEVICES);
+
+    /** The messages below a device's number belong to an ended login, and await their deletion. */
+    private final Map<DeviceAddress, Long> cutoffNumbers = new HashMap<>();
+
+    private final SequencedSet<DeviceAddress> unsweptDevices = new LinkedHashSet<>();
+
+    /** The messages that the sweep is deleting from the first of {@link #unsweptDevices}. */
+    private Iterator<Entry> obsoleteEntries = Collections.emptyIterator();
+
+    /** The messages added to full inboxes since the last slice. The next one deletes as many more, so that it keeps up. */
+    private int excessCount;
 
     /**
      * Names the messages up to {@code lastNumber}. After a restore these may be others than the device has received, which
@@ -67,15 +92,20 @@ final class DeviceInboxes {
         messages = new ChunkTable(store, Table.DEVICE_INBOXES, Table.DEVICE_INBOX_OVERFLOW);
         messages.addReturnListener(key -> {
             DeviceAddress device = DeviceAddress.read(new ByteReader(key));
-            byteCounts.remove(device);
-            userWaker.accept(device.userId());
+            if (device.equals(CUTOFF_ADDRESS)) {
+                loadCutoff(key);
+            } else {
+                byteCounts.remove(device);
+                userWaker.accept(device.userId());
+            }
         });
+        messages.streamKeys(CUTOFF_ADDRESS.write(new ByteWriter()).toByteArray())
+                .forEach(this::loadCutoff);
     }
 
     /** {@code source} is the local user or the other server against whom {@code event} counts in a full inbox. */
     void addMessage(DeviceAddress device, String source, byte[] event) {
         int eventBytes = Math.max(MIN_MESSAGE_BYTES, event.length);
-        int byteCount = getByteCount(device) + eventBytes;
         long number = SerialNumbers.createNumber(store, context.time().getWallMillis());
         byte[] key = device.write(new ByteWriter())
                 .writeLong(number)
@@ -84,9 +114,10 @@ final class DeviceInboxes {
                 .toByteArray();
         // Most messages are read within a second, and need not cross to a replica at another site.
         store.runDeferrableWrites(() -> messages.putRow(key, event));
-        byteCounts.put(device, byteCount);
-        if (byteCount > MAX_BYTES_PER_DEVICE) {
-            evictMessages(device);
+        Integer byteCount = byteCounts.computeIfPresent(device, (_, formerCount) -> formerCount + eventBytes);
+        if (byteCount == null || byteCount > MAX_BYTES_PER_DEVICE) {
+            excessCount += byteCount == null ? 0 : 1;
+            scheduleSweep(device);
         }
         userWaker.accept(device.userId());
     }
@@ -116,12 +147,84 @@ final class DeviceInboxes {
         return new Page(events, computePosition(delivered));
     }
 
+    /** Hides the messages of {@code device} at once, also from a later login with its ID. */
     void deleteMessages(DeviceAddress device) {
-        streamEntries(device).forEach(entry -> deleteEntry(device, entry));
+        List<Entry> entries =
+                streamStoredEntries(device).limit(MAX_IMMEDIATE_DELETIONS + 1L).toList();
+        if (entries.size() <= MAX_IMMEDIATE_DELETIONS) {
+            entries.forEach(entry -> deleteEntry(device, entry));
+            return;
+        }
+        byte[] key = startCutoffKey(device)
+                .writeLong(SerialNumbers.createNumber(store, context.time().getWallMillis()))
+                .toByteArray();
+        messages.putRow(key, new byte[1]);
+        loadCutoff(key);
     }
 
-    /** Deletes the oldest eighth of the messages of the source that has the most bytes, so that a flood displaces only itself. */
-    private void evictMessages(DeviceAddress device) {
+    private void loadCutoff(byte[] key) {
+        ByteReader reader = new ByteReader(key);
+        var _ = DeviceAddress.read(reader);
+        DeviceAddress device = DeviceAddress.read(reader);
+        cutoffNumbers.merge(device, reader.readLong(), Math::max);
+        byteCounts.remove(device);
+        scheduleSweep(device);
+    }
+
+    private void scheduleSweep(DeviceAddress device) {
+        if (unsweptDevices.add(device) && unsweptDevices.size() == 1) {
+            context.eventLoop().execute(this::sweepSlice);
+        }
+    }
+
+    /** Reads at most one inbox. */
+    private void sweepSlice() {
+        boolean isStorageAvailable = context.commitGate().isStorageAvailable();
+        if (isStorageAvailable) {
+            DeviceAddress device = unsweptDevices.getFirst();
+            if (!obsoleteEntries.hasNext()) {
+                obsoleteEntries = selectObsoleteEntries(device);
+            }
+            boolean isSwept = !obsoleteEntries.hasNext();
+            for (int count = DELETIONS_PER_SLICE + excessCount; count > 0 && obsoleteEntries.hasNext(); count--) {
+                Entry entry = obsoleteEntries.next();
+                if (messages.findRow(entry.key) != null) {
+                    deleteEntry(device, entry);
+                }
+            }
+            excessCount = 0;
+            if (isSwept) {
+                unsweptDevices.removeFirst();
+            } else if (!obsoleteEntries.hasNext()) {
+                unsweptDevices.addLast(device);
+            }
+        }
+        if (!unsweptDevices.isEmpty()) {
+            var _ = context.eventLoop()
+                    .schedule(this::sweepSlice, isStorageAvailable ? 1 : FULL_DISK_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Removes the cutoff of {@code device} once no message is below it. */
+    private Iterator<Entry> selectObsoleteEntries(DeviceAddress device) {
+        Long cutoffNumber = cutoffNumbers.get(device);
+        if (cutoffNumber != null) {
+            Iterator<Entry> entries = streamStoredEntries(device)
+                    .takeWhile(entry -> entry.number < cutoffNumber)
+                    .iterator();
+            if (entries.hasNext()) {
+                return entries;
+            }
+            cutoffNumbers.remove(device);
+            messages.streamKeys(startCutoffKey(device).toByteArray()).forEach(messages::deleteRow);
+        }
+        return getByteCount(device) > MAX_BYTES_PER_DEVICE
+                ? selectEvictedEntries(device).iterator()
+                : Collections.emptyIterator();
+    }
+
+    /** Returns the oldest eighth of the messages of the source that has the most bytes, so that a flood displaces only itself. */
+    private List<Entry> selectEvictedEntries(DeviceAddress device) {
         List<Entry> entries = Collections.max(
                 streamEntries(device)
                         .collect(Collectors.groupingBy(Entry::source))
@@ -129,19 +232,21 @@ final class DeviceInboxes {
                 Comparator.comparingInt(
                         group -> group.stream().mapToInt(Entry::byteCount).sum()));
         int evictedCount = Math.ceilDiv(entries.size(), 8);
-        entries.subList(0, evictedCount).forEach(entry -> deleteEntry(device, entry));
         LoggerFactory.getLogger(DeviceInboxes.class)
                 .warn(
-                        "deleted {} to-device messages from {}, because a device of {} has over {} unread bytes",
+                        "deleting {} to-device messages from {}, because a device of {} has over {} unread bytes",
                         evictedCount,
                         entries.getFirst().source,
                         device.userId(),
                         MAX_BYTES_PER_DEVICE);
+        return entries.subList(0, evictedCount);
     }
 
     private void deleteEntry(DeviceAddress device, Entry entry) {
         store.runDeferrableWrites(() -> messages.deleteRow(entry.key));
-        byteCounts.computeIfPresent(device, (_, byteCount) -> byteCount - entry.byteCount);
+        if (!isCutOff(device, entry)) {
+            byteCounts.computeIfPresent(device, (_, byteCount) -> byteCount - entry.byteCount);
+        }
     }
 
     private int getByteCount(DeviceAddress device) {
@@ -149,7 +254,19 @@ final class DeviceInboxes {
                 device, _ -> streamEntries(device).mapToInt(Entry::byteCount).sum());
     }
 
+    private boolean isCutOff(DeviceAddress device, Entry entry) {
+        return entry.number < cutoffNumbers.getOrDefault(device, 0L);
+    }
+
+    private static ByteWriter startCutoffKey(DeviceAddress device) {
+        return device.write(CUTOFF_ADDRESS.write(new ByteWriter()));
+    }
+
     private Stream<Entry> streamEntries(DeviceAddress device) {
+        return streamStoredEntries(device).dropWhile(entry -> isCutOff(device, entry));
+    }
+
+    private Stream<Entry> streamStoredEntries(DeviceAddress device) {
         return messages.streamKeys(device.write(new ByteWriter()).toByteArray()).map(Entry::parseKey);
     }
 

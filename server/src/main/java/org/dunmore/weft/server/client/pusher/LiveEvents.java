@@ -69,6 +69,12 @@ final class LiveEvents {
         return positions;
     }
 
+    /** Undoes {@link #takePositions} for the last {@code positions} of its result. */
+    void returnPositions(Room room, IntList positions) {
+        RoomLog log = getLog(room);
+        positions.forEach((int position) -> addRange(log, position, position + 1));
+    }
+
     /** Returns the modifiable set of the positions whose highlights were queued ahead of the cursor. */
     IntSet getNotifiedPositions(Room room) {
         return getLog(room).notifiedPositions;
@@ -82,14 +88,18 @@ final class LiveEvents {
         RoomLog log = getLog(room);
         int startPosition = log.length;
         log.length = room.getLength();
-        if (log.length - startPosition > RoomGaps.MAX_LIVE_EVENT_COUNT) {
-            return;
+        if (log.length - startPosition <= RoomGaps.MAX_LIVE_EVENT_COUNT) {
+            addRange(log, startPosition, log.length);
         }
-        if (!log.unscannedRanges.isEmpty() && log.unscannedRanges.getLast().endPosition == startPosition) {
-            startPosition = log.unscannedRanges.removeLast().startPosition;
-        }
+    }
+
+    private static void addRange(RoomLog log, int startPosition, int endPosition) {
+        boolean extendsLast =
+                !log.unscannedRanges.isEmpty() && log.unscannedRanges.getLast().endPosition == startPosition;
+        Range range =
+                new Range(extendsLast ? log.unscannedRanges.removeLast().startPosition : startPosition, endPosition);
         if (log.unscannedRanges.size() < MAX_RANGES_PER_ROOM) {
-            log.unscannedRanges.add(new Range(startPosition, log.length));
+            log.unscannedRanges.add(range);
         }
     }
 }

@@ -149,8 +149,13 @@ final class PushScanner implements FeedConsumer {
         List<Recipient> recipients = createRecipients(view, userIds);
         List<Recipient> customRecipients =
                 recipients.stream().filter(Recipient::hasCustomRules).toList();
-        positions.forEach((int position) ->
-                offerEvent(view, position, room.getEvent(position).isFlatText() ? customRecipients : recipients));
+        long deadlineNanos = System.nanoTime() + WorkQueue.TURN_NANOS;
+        int scannedCount = 0;
+        do {
+            int position = positions.getInt(scannedCount++);
+            offerEvent(view, position, room.getEvent(position).isFlatText() ? customRecipients : recipients);
+        } while (scannedCount < positions.size() && System.nanoTime() - deadlineNanos < 0);
+        liveEvents.returnPositions(room, positions.subList(scannedCount, positions.size()));
         for (Recipient recipient : recipients) {
             liveEvents.getNotifiedPositions(room).addAll(recipient.retainHighlights());
             recipient.queueNotifications(sender, invites);

@@ -121,6 +121,12 @@ public final class CreateRoomEndpoint {
 
     /** Creates a room from {@code events}, which {@link RoomPlan#requireAuthorized} has accepted. */
     static Room storeRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
+        memberships.roomLimit.admitRoom(events.getFirst().sender());
+        return storeExemptRoom(context, memberships, events);
+    }
+
+    /** Like {@link #storeRoom}, without the {@link RoomLimit}. */
+    static Room storeExemptRoom(ServerContext context, Memberships memberships, List<EventBody> events) {
         // No peer can hold a chain of a new room, so there is no need for prepareSend.
         Room room = context.rooms()
                 .createRoom(events.getFirst().sender(), events.getFirst().content());

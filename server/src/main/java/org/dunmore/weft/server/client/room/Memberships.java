@@ -31,6 +31,7 @@ public final class Memberships {
     final InviteeServers inviteeServers;
     final EncryptionPolicy encryptionPolicy;
     final ForgottenRooms forgottenRooms;
+    final RoomLimit roomLimit;
 
     private final ServerContext context;
     private final RoomAccess rooms;
@@ -54,6 +55,7 @@ public final class Memberships {
         pendingJoins = new PendingJoins(context);
         inviteeServers = new InviteeServers(context);
         forgottenRooms = new ForgottenRooms(context);
+        roomLimit = new RoomLimit(context.rooms(), Runtime.getRuntime().maxMemory());
         new LegacyDeclines(context, rooms).addHandler(queries);
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::canBeInvited);
@@ -84,6 +86,14 @@ public final class Memberships {
 
     /** Completes with the room when this server holds its history and may author the user's join. */
     CompletableFuture<Room> prepareJoin(RoomId roomId, String userId, List<String> candidateServers) {
+        if (context.rooms().findRoom(roomId) == null
+                && !context.gateway().getRecovery().isRecovering(roomId)) {
+            try {
+                roomLimit.admitRoom(userId);
+            } catch (MatrixException e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
         CompletableFuture<Room> history = context.gateway()
                 .prepareJoin(roomId, userId, candidateServers)
                 .thenCompose(_ -> rooms.prepareRoom(roomId));

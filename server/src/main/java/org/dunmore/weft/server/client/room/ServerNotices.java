@@ -68,7 +68,7 @@ public final class ServerNotices {
         }
         ObjectNode request = requireNonNull(Json.parseObject(ROOM_REQUEST));
         request.putArray("invite").add(userId);
-        room = CreateRoomEndpoint.storeRoom(
+        room = CreateRoomEndpoint.storeExemptRoom(
                 context,
                 memberships,
                 RoomPlan.planEvents(

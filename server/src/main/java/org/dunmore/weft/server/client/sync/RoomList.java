@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
@@ -37,6 +38,8 @@ final class RoomList {
     private final SyncUser user;
     private final UserDataSource userData;
     private final Map<RoomId, Set<String>> tagsByRoom = new HashMap<>();
+    private final Map<RoomId, Set<RoomId>> parentIdsByRoom = new HashMap<>();
+    private final List<RoomView> spaces;
 
     /** {@code room} is null for an invite from another server, which only {@code strippedState} describes. */
     record Entry(
@@ -56,10 +59,16 @@ final class RoomList {
         }
     }
 
-    RoomList(SyncServices services, SyncUser user) {
+    RoomList(SyncServices services, SyncUser user, Set<RoomId> spaceIds) {
         this.services = services;
         this.user = user;
         userData = services.timeline().userData();
+        spaces = spaceIds.stream()
+                .map(services.timeline().rooms()::findRoom)
+                .filter(Objects::nonNull)
+                .filter(space -> space.getCurrentState().getMembership(user.userId) == Membership.JOIN)
+                .map(services.timeline().views()::getView)
+                .toList();
     }
 
     /** Returns the rooms with the latest arrival first. It omits those that the user has left voluntarily or forgotten. */
@@ -116,16 +125,18 @@ final class RoomList {
                                 .propertyNames()));
     }
 
-    /** Returns false unless the user is joined to the space. */
-    boolean isChildOf(RoomId spaceId, Entry entry) {
-        Room space = services.timeline().rooms().findRoom(spaceId);
-        if (space == null || space.getCurrentState().getMembership(user.userId) != Membership.JOIN) {
-            return false;
-        }
-        StateEvent child = space.getCurrentState().get("m.space.child", entry.roomId.toString());
-        return !readContent(services.timeline().views().getView(space), child)
-                .path("via")
-                .isEmpty();
+    /** Returns the spaces of the request to which the user is joined, and which list {@code entry} as a child. */
+    Set<RoomId> getParentIds(Entry entry) {
+        return parentIdsByRoom.computeIfAbsent(entry.roomId, roomId -> {
+            String stateKey = roomId.toString();
+            return spaces.stream()
+                    .filter(space -> !readContent(
+                                    space, space.getRoom().getCurrentState().get("m.space.child", stateKey))
+                            .path("via")
+                            .isEmpty())
+                    .map(space -> space.getRoom().getId())
+                    .collect(Collectors.toSet());
+        });
     }
 
     /** Returns the content of {@code event} after any redaction, or the missing node. */

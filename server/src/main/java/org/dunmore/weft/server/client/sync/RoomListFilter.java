@@ -20,7 +20,7 @@ record RoomListFilter(
         Set<String> notTypes,
         Set<String> tags,
         Set<String> notTags,
-        List<RoomId> spaceIds) {
+        Set<RoomId> spaceIds) {
     private static final int MAX_VALUES = 64;
 
     static RoomListFilter fromJson(JsonFields filters) {
@@ -32,7 +32,7 @@ record RoomListFilter(
                 getValues(filters, "not_room_types"),
                 getValues(filters, "tags"),
                 getValues(filters, "not_tags"),
-                SlidingRequest.parseRoomIds(List.copyOf(getValues(filters, "spaces"))));
+                Set.copyOf(SlidingRequest.parseRoomIds(List.copyOf(getValues(filters, "spaces")))));
     }
 
     boolean acceptsRoom(RoomList rooms, RoomList.Entry entry) {
@@ -43,7 +43,7 @@ record RoomListFilter(
                 && (notTypes.isEmpty() || !notTypes.contains(rooms.getType(entry)))
                 && (tags.isEmpty() || !Collections.disjoint(tags, rooms.getTags(entry)))
                 && (notTags.isEmpty() || Collections.disjoint(notTags, rooms.getTags(entry)))
-                && (spaceIds.isEmpty() || spaceIds.stream().anyMatch(spaceId -> rooms.isChildOf(spaceId, entry)));
+                && (spaceIds.isEmpty() || !Collections.disjoint(spaceIds, rooms.getParentIds(entry)));
     }
 
     private static @Nullable Boolean findFlag(JsonFields filters, String name) {

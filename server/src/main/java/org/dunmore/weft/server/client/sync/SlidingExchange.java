@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
@@ -61,7 +63,7 @@ final class SlidingExchange implements SyncExchange {
 
     @Override
     public SyncScope selectScope(SyncToken since) {
-        RoomList rooms = new RoomList(services, user);
+        RoomList rooms = new RoomList(services, user, request.collectSpaceIds());
         Set<RoomId> inviteRoomIds = new HashSet<>(subscriptions.keySet());
         Map<Room, RoomConfig> configs = selectRooms(rooms, inviteRoomIds);
         Map<Integer, RoomProgress> progressByRoom = new LinkedHashMap<>();
@@ -120,7 +122,7 @@ final class SlidingExchange implements SyncExchange {
 
     @Override
     public Response createResponse(SyncResponse sections, SyncToken token, boolean hasBacklog) {
-        RoomList rooms = new RoomList(services, user);
+        RoomList rooms = new RoomList(services, user, request.collectSpaceIds());
         Map<RoomId, SlidingState.SentRoom> sentRooms =
                 sections.isEmpty() && narrowedRooms.isEmpty() ? state.sentRooms() : new HashMap<>(state.sentRooms());
         narrowedRooms.forEach(sentRooms::put);
@@ -166,13 +168,17 @@ final class SlidingExchange implements SyncExchange {
         });
         List<RoomList.Entry> entries = request.lists().isEmpty() ? List.of() : rooms.listEntries();
         request.lists().forEach((name, list) -> {
+            // Rooms that the earlier lists select alike share one merge.
+            IdentityHashMap<RoomConfig, RoomConfig> mergedConfigs = new IdentityHashMap<>();
+            BinaryOperator<RoomConfig> merger =
+                    (earlier, added) -> mergedConfigs.computeIfAbsent(earlier, _ -> earlier.mergeConfig(added));
             int index = 0;
             for (RoomList.Entry entry : entries) {
                 if (list.filter().acceptsRoom(rooms, entry)) {
                     if (entry.isInviteOrKnock()) {
                         inviteRoomIds.add(entry.roomId());
                     } else if (list.includesIndex(index)) {
-                        configs.merge(requireNonNull(entry.room()), list.room(), RoomConfig::mergeConfig);
+                        configs.merge(requireNonNull(entry.room()), list.room(), merger);
                     }
                     index++;
                 }

@@ -40,6 +40,7 @@ record SlidingRequest(
     static final int MAX_SUBSCRIPTIONS = 256;
 
     private static final int MAX_LISTS = 100;
+    private static final int MAX_SPACES = 100;
     private static final int MAX_RANGES = 16;
     private static final int MAX_ID_BYTES = 255;
 
@@ -116,7 +117,7 @@ record SlidingRequest(
                 (name, config) -> parseRoomIds(List.of(name))
                         .forEach(roomId -> subscriptions.put(roomId, parser.parseConfig(config, name, false))));
         JsonFields toDevice = extensions.getObjectOrEmpty("to_device");
-        return new SlidingRequest(
+        SlidingRequest request = new SlidingRequest(
                 Objects.requireNonNullElse(body.findString("conn_id", MAX_ID_BYTES), ""),
                 body.findString("txn_id", MAX_ID_BYTES),
                 lists,
@@ -125,6 +126,17 @@ record SlidingRequest(
                 extensions.getObjectOrEmpty("account_data").getBoolean("enabled", false),
                 extensions.getObjectOrEmpty("e2ee").getBoolean("enabled", false),
                 toDevice.getBoolean("enabled", false) ? toDevice.getString("since", "") : null);
+        if (request.collectSpaceIds().size() > MAX_SPACES) {
+            throw MatrixException.createInvalidParameterError(
+                    "the filters of all lists must name at most " + MAX_SPACES + " different spaces");
+        }
+        return request;
+    }
+
+    Set<RoomId> collectSpaceIds() {
+        return lists.values().stream()
+                .flatMap(list -> list.filter().spaceIds().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the elements of the array {@code name}, each of which must be an array of two valid values. */

@@ -112,7 +112,7 @@ public final class UnreadCount {
         while (position < endPosition) {
             MessageBlock block = messages.findBlock(position, endPosition);
             if (block != null) {
-                countBlock(reader, block);
+                countBlock(reader, block, deadlineNanos);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 break;
@@ -153,16 +153,18 @@ public final class UnreadCount {
         writeProperties(countsByThreadRoot.values().stream().reduce(Counts.ZERO, Counts::addCounts), output);
     }
 
-    private void countBlock(RoomReader reader, MessageBlock block) {
+    private void countBlock(RoomReader reader, MessageBlock block, long deadlineNanos) {
         int blockStart = position - position % MessageBlock.CAPACITY;
-        int blockEnd = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
+        int maxEndPosition = Math.min(endPosition, blockStart + MessageBlock.CAPACITY);
         int userIndex = requireNonNull(reader.getRoom()
                         .getStateGraph()
                         .findUser(reader.viewer().userId()))
                 .index();
         int flaggedIndex = userIndex | MessageBlock.KEEPS_UNREAD_FLAG;
+        UserBlock userBlock =
+                UserBlock.applyRules(reader, rules, block, userIndex, position, maxEndPosition, deadlineNanos);
+        int blockEnd = userBlock.endPosition();
         ReadRanges readRanges = new ReadRanges(reader.view(), listMarkers(reader, block), position, blockEnd);
-        UserBlock userBlock = UserBlock.applyRules(reader, rules, block, userIndex, position, blockEnd);
         BitSet highlights = userBlock.highlights();
         BitSet counted = userBlock.counted();
         BitSet notices = userBlock.notices();

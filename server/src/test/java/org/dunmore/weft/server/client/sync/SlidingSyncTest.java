@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
@@ -163,6 +164,19 @@ class SlidingSyncTest extends TwoServerRoom {
                                         .propertyNames())
                         .as(filter)
                         .containsExactly(expected.toString()));
+    }
+
+    @Test
+    void listsThatNameOver100SpacesAreRefused() {
+        client.body = IntStream.rangeClosed(0, 50)
+                .mapToObj(index -> "'%d':{'filters':{'spaces':['%s','%s']}}"
+                        .formatted(
+                                index,
+                                new RoomId(new EventId(index, 0, 0, 0)),
+                                new RoomId(new EventId(index, 0, 0, 1))))
+                .collect(Collectors.joining(",", "{'lists':{", "}}"));
+
+        client.startRequest(0).resultNow().assertError(400, "M_INVALID_PARAM");
     }
 
     @Test

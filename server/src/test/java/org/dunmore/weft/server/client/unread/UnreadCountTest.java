@@ -2,12 +2,17 @@ package org.dunmore.weft.server.client.unread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.client.fixture.SyncClient;
 import org.dunmore.weft.server.client.fixture.TestServer;
 import org.dunmore.weft.server.client.fixture.TestUser;
 import org.dunmore.weft.server.client.fixture.TwoServerRoom;
+import org.dunmore.weft.server.client.push.PushRules;
+import org.dunmore.weft.server.client.render.RoomReader;
+import org.dunmore.weft.server.client.render.Viewer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +30,28 @@ class UnreadCountTest extends TwoServerRoom {
         assertUnreadCount(2000);
         alice.sendText(room, "own");
         assertUnreadCount(0);
+    }
+
+    @Test
+    void customRulesAreEvaluatedForOneEventAfterTheDeadline() {
+        creator.sendTexts(room, "text", 20);
+        assertUnreadCount(20);
+        west.userData.pushRules = new PushRules(
+                Json.parseObject(TestServer.toJson(
+                        "{'content':[{'rule_id':'k','enabled':true,'pattern':'district*','actions':['notify']}]}")),
+                1);
+        Room stored = west.getRoom(room);
+        RoomReader reader = west.api.getServices().openReader(new Viewer(alice.id(), "DEVICE", ""), stored);
+        MessageIndex messages = west.api.getMessageIndex(stored);
+        UnreadCount count = new UnreadCount(reader, messages, stored.getLength(), null);
+
+        int sliceCount = 1;
+        while (!count.countSlice(reader, messages, System.nanoTime() - 1)) {
+            sliceCount++;
+        }
+
+        assertThat(sliceCount).isGreaterThanOrEqualTo(20);
+        assertUnreadCount(20);
     }
 
     @Test
