@@ -2,7 +2,10 @@ package org.dunmore.weft.server.client;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateCategory;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.server.client.account.Session;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.Counter;
@@ -16,6 +19,7 @@ import org.dunmore.weft.server.client.userdata.AccountData;
 import org.dunmore.weft.server.client.userdata.Filters;
 import org.dunmore.weft.server.client.userdata.Receipts;
 import org.dunmore.weft.server.client.userdata.TypingUsers;
+import org.dunmore.weft.server.config.ApplicationService;
 import org.dunmore.weft.server.http.Request;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -35,6 +39,21 @@ record UserData(
     public Viewer authenticateRequest(Request request) {
         Session session = routes.authenticateRequest(request);
         return new Viewer(session.userId(), session.deviceId(), session.tokenHash());
+    }
+
+    @Override
+    public @Nullable Viewer findServiceMember(Request request, Room room) {
+        Session session = routes.authenticateRequest(request);
+        ApplicationService service = session.service();
+        String serverName = Identifiers.getServerName(session.userId());
+        return service == null
+                ? null
+                : room.getCurrentState().selectEvents(StateCategory.JOIN).stream()
+                        .map(StateEvent::getStateKey)
+                        .filter(userId -> service.ownsUser(userId, serverName) && !room.isMemberHidden(userId))
+                        .findFirst()
+                        .map(userId -> new Viewer(userId, session.deviceId(), session.tokenHash()))
+                        .orElse(null);
     }
 
     @Override

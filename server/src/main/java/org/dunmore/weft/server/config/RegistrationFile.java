@@ -1,10 +1,9 @@
 package org.dunmore.weft.server.config;
 
-import java.net.URI;
-import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import tools.jackson.core.JacksonException;
@@ -70,10 +69,11 @@ final class RegistrationFile {
                 getString(root, "as_token", TOKEN_PATTERN, TOKEN_DESCRIPTION),
                 getString(root, "hs_token", TOKEN_PATTERN, TOKEN_DESCRIPTION),
                 getString(
-                        root,
-                        "sender_localpart",
-                        "[a-z0-9._=/+-]{1,128}",
-                        "1 to 128 of the characters a-z, 0-9 and ._=/+-"),
+                                root,
+                                "sender_localpart",
+                                "[A-Za-z0-9._=/+-]{1,128}",
+                                "1 to 128 of the characters A-Z, a-z, 0-9 and ._=/+-")
+                        .toLowerCase(Locale.ROOT),
                 !root.hasNonNull("rate_limited") || getBoolean(root.path("rate_limited"), "rate_limited"),
                 readNamespace(namespaces, "users"),
                 readNamespace(namespaces, "aliases"),
@@ -104,9 +104,7 @@ final class RegistrationFile {
     private String readUrl(JsonNode root) {
         String expected = "null or a URL such as \"http://127.0.0.1:9000\", whose host name has no underscore";
         String url = getString(root, "url", ServerConfig.BASE_URL_PATTERN, expected);
-        try {
-            var _ = HttpRequest.newBuilder(URI.create(url));
-        } catch (IllegalArgumentException _) {
+        if (!ServerConfig.isRequestable(url)) {
             throw createError("url", expected);
         }
         return url.replaceFirst("/+$", "");

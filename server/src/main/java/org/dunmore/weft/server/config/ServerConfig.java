@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,16 @@ public record ServerConfig(
         Admin admin) {
 
     static final String BASE_URL_PATTERN = "https?://[^\\s/?#@]+(/[^\\s?#]*)?";
+
+    /** Returns whether the HTTP client can send a request to {@code url}. */
+    static boolean isRequestable(String url) {
+        try {
+            var _ = HttpRequest.newBuilder(URI.create(url));
+            return true;
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
 
     /** Reads and validates {@code file}. Throws {@link ConfigException}. */
     public static ServerConfig load(Path file) {
@@ -142,7 +154,7 @@ public record ServerConfig(
                     readRoomVersion(table),
                     table.getCount("max_encrypted_members", "users", DEFAULT_MAX_ENCRYPTED_MEMBERS, 4096),
                     table.getStrings("push_gateways", "https://ntfy.example.org").stream()
-                            .map(url -> parseBaseUrl(table, "push_gateways", url))
+                            .map(url -> parseGatewayUrl(table, url))
                             .toList(),
                     RegistrationFile.readServices(table.getPaths("application_service_files", "sms.yaml")),
                     hasTls
@@ -155,6 +167,15 @@ public record ServerConfig(
         private static String readPublicUrl(TomlTable table) {
             String url = table.getString("public_url", "");
             return url.isEmpty() ? url : parseBaseUrl(table, "public_url", url);
+        }
+
+        private static String parseGatewayUrl(TomlTable table, String url) {
+            String baseUrl = parseBaseUrl(table, "push_gateways", url);
+            if (!isRequestable(baseUrl)) {
+                throw table.createError(
+                        "push_gateways", "expected a URL whose host name has no underscore, found \"" + url + "\"");
+            }
+            return baseUrl;
         }
 
         private static String parseBaseUrl(TomlTable table, String key, String url) {

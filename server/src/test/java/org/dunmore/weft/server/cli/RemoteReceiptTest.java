@@ -103,6 +103,24 @@ class RemoteReceiptTest extends FederationFixture {
         assertThat(getReaders(eventIds.getFirst()).path("user_ids")).isEmpty();
     }
 
+    @Test
+    void receiptOfARoomWithOneServerReachesALaterMember() throws Exception {
+        String otherId = TrainingRun.createRoom(alice, "other");
+        TrainingRun.joinRoom(carol, otherId, "north");
+        String eventId = alice.sendRequest(
+                        "PUT", "/rooms/" + otherId + "/send/m.room.message/1", Map.of("msgtype", "m.text", "body", "x"))
+                .path("event_id")
+                .asString();
+        carol.post("/rooms/" + otherId + "/receipt/m.read/" + eventId, Map.of());
+
+        TrainingRun.joinRoom(bob, otherId, "north");
+
+        waitUntil(() -> bob.get("/sync")
+                .at("/rooms/join/" + otherId + "/ephemeral")
+                .toString()
+                .contains("@carol:north"));
+    }
+
     private String sendMessage(JsonClient sender, Map<String, Object> properties) {
         Map<String, Object> content = new HashMap<>(properties);
         content.put("msgtype", "m.text");

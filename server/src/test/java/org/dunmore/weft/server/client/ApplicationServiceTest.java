@@ -436,6 +436,27 @@ class ApplicationServiceTest {
                 .contains("while joined");
     }
 
+    @Test
+    void serviceListsTheMembersOfARoomInWhichAnyOfItsUsersIsJoined() {
+        assertThat(bridge.get("/rooms/" + roomId + "/joined_members")
+                        .assertOk()
+                        .get("joined")
+                        .propertyNames())
+                .containsExactlyInAnyOrder(amal.id, PHONE_ID);
+        bridge.post("/rooms/" + roomId + "/leave" + AS_PHONE, "{}").assertOk();
+        bridge.get("/rooms/" + roomId + "/joined_members").assertError(403, "M_FORBIDDEN");
+    }
+
+    @Test
+    void typingOfTheSenderIsNotLimited() {
+        ApiFixture.runOnLoop(() -> server.restartServer(ServerConfig.Registration.OPEN, true));
+        bridge.joinRoom(roomId).assertOk();
+        for (int index = 0; index < 150; index++) {
+            bridge.put("/rooms/" + roomId + "/typing/" + bridge.id, "{'typing':true}")
+                    .assertOk();
+        }
+    }
+
     private void registerService(ApiFixture fixture, String serviceId) {
         fixture.applicationServices = List.of(new ApplicationService(
                 serviceId,

@@ -49,6 +49,14 @@ class RegistrationFileTest {
     }
 
     @Test
+    void generatedSenderNameIsReadInLowerCase() throws IOException {
+        assertThat(loadServices(REGISTRATION.replace("localpart: sms", "localpart: q7XbT2"))
+                        .getFirst()
+                        .senderLocalpart())
+                .isEqualTo("q7xbt2");
+    }
+
+    @Test
     void aliasAndTildeHaveTheirYamlMeaning() throws IOException {
         ApplicationService service = loadServices(REGISTRATION
                         .replace("id: sms", "id: &name sms")
@@ -69,7 +77,7 @@ class RegistrationFileTest {
             127.0.0.1             | sms_bridge       | url: expected null or a URL
             secret-of-the-service | secret           | as_token: expected a string of 16
             secret-of-the-server  | secret: [        | invalid YAML
-            localpart: sms        | localpart: SMS   | sender_localpart: expected
+            localpart: sms        | localpart: s:s   | sender_localpart: expected
             '@sms_.*'             | '@sms_('         | namespaces.users[0].regex: expected a regular expression
             '@sms_.*'             | #sms_            | namespaces.users[0].regex: expected a regular expression
             exclusive: false      | exclusive: 0     | namespaces.aliases[0].exclusive: expected true or false

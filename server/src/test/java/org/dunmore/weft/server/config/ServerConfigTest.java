@@ -78,4 +78,11 @@ class ServerConfigTest {
                 .hasMessageStartingWith(FILE.toString())
                 .hasMessageContaining(expectedMessage);
     }
+
+    @Test
+    void pushGatewayThatCannotBeRequestedIsRefused() {
+        assertThatThrownBy(() -> ServerConfig.parse(
+                        Path.of("weft.toml"), "[client]\npush_gateways = [\"http://push_gateway:80\"]"))
+                .hasMessageContainingAll("push_gateways", "underscore");
+    }
 }

@@ -134,7 +134,8 @@ public final class SessionRouter {
         }
     }
 
-    private boolean isRateLimited(Session session) {
+    /** Returns false for the sender of a service, and for all users of one that is not rate limited. */
+    public boolean isRateLimited(Session session) {
         ApplicationService service = session.service();
         return service == null
                 || (service.isRateLimited() && !session.userId().equals(service.getSenderId(context.serverName())));

@@ -1,17 +1,14 @@
 package org.dunmore.weft.server.client.appservice;
 
 import java.util.Collections;
-import java.util.List;
 import java.util.Set;
-import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.LruMap;
-import org.dunmore.weft.server.client.render.EventRenderer;
+import org.dunmore.weft.server.client.render.RemoteInvites;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -49,14 +46,7 @@ final class InviteTransactions {
     }
 
     private Transaction createTransaction(String userId, RoomGateway.RemoteInvite invite) {
-        List<JsonNode> strippedState = invite.strippedState().stream()
-                .map(body -> Json.MAPPER.readTree(EventRenderer.renderStripped(body, /* redacted= */ false)))
-                .toList();
-        ObjectNode event = ((ObjectNode) strippedState.getLast())
-                .deepCopy()
-                .put("event_id", invite.eventId().toString())
-                .put("origin_server_ts", context.time().getWallMillis());
-        event.putObject("unsigned").putArray("invite_room_state").addAll(strippedState);
+        ObjectNode event = RemoteInvites.renderEvent(invite, context.time().getWallMillis());
         Transaction transaction = new Transaction();
         // The index makes the ID differ from that of the same event in the log.
         transaction.addIdInput(-1);

@@ -19,6 +19,7 @@ import org.dunmore.weft.server.client.render.JsonOutput;
 import org.dunmore.weft.server.client.render.RenderedEvent;
 import org.dunmore.weft.server.client.render.RoomReader;
 import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.client.render.Viewer;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -113,7 +114,13 @@ public final class StateEndpoints {
     }
 
     public Response getJoinedMembers(Request request) {
-        RoomReader reader = services.openReader(request);
+        RoomReader ownReader = services.findReader(request);
+        Viewer serviceMember = ownReader == null || ownReader.access().isJoined()
+                ? null
+                : services.userData().findServiceMember(request, ownReader.getRoom());
+        RoomReader reader = ownReader == null || serviceMember == null
+                ? services.openReader(request)
+                : services.openReader(serviceMember, ownReader.getRoom());
         if (!reader.access().isJoined()) {
             throw MatrixException.createForbiddenError("the user is not joined to this room");
         }

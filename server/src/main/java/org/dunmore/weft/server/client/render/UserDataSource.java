@@ -13,6 +13,11 @@ public interface UserDataSource {
     /** Returns the device that sent {@code request}, or throws {@link MatrixException}. */
     Viewer authenticateRequest(Request request);
 
+    /** Returns a joined user of {@code room} as whom {@code request} may act, because it has the token of that user's service. */
+    default @Nullable Viewer findServiceMember(Request request, Room room) {
+        return null;
+    }
+
     /** Throws {@link MatrixException} if the access token of {@code viewer} has been revoked. */
     void requireValidToken(Viewer viewer);
 

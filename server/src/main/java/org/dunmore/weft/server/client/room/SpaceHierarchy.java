@@ -112,6 +112,7 @@ public final class SpaceHierarchy {
             });
             return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
                     .thenCompose(_ -> {
+                        rooms.describeInvites(userId, serversByRoom.keySet()).forEach(this::addRoom);
                         Map<RoomId, List<String>> nextLevel =
                                 remainingDepth == 0 ? Map.of() : listNextLevel(serversByRoom.keySet());
                         return nextLevel.isEmpty()

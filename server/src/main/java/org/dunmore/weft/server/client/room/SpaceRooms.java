@@ -5,13 +5,17 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -50,6 +54,21 @@ public final class SpaceRooms {
     private static final Comparator<ObjectNode> CHILD_ORDER = Comparator.comparing(SpaceRooms::getOrder)
             .thenComparingLong(child -> child.get("origin_server_ts").longValue())
             .thenComparing(child -> child.get("state_key").stringValue());
+
+    /** By event type, a property of the content and its name in a description. */
+    private static final Map<String, Map.Entry<String, String>> INVITE_PROPERTIES = Map.of(
+            EventTypes.CREATE,
+            Map.entry("type", "room_type"),
+            EventTypes.JOIN_RULES,
+            Map.entry("join_rule", "join_rule"),
+            "m.room.name",
+            Map.entry("name", "name"),
+            "m.room.topic",
+            Map.entry("topic", "topic"),
+            "m.room.avatar",
+            Map.entry("url", "avatar_url"),
+            Aliases.CANONICAL_ALIAS_TYPE,
+            Map.entry("alias", "canonical_alias"));
 
     private final ServerContext context;
     private final RemoteQueries queries;
@@ -96,6 +115,27 @@ public final class SpaceRooms {
                         || (membership != Membership.BAN && isOpen(room))
                 ? describeRoom(room)
                 : null;
+    }
+
+    /** Describes the rooms among {@code roomIds} to which another server has invited the user. An invite names no children. */
+    Stream<ObjectNode> describeInvites(String userId, Set<RoomId> roomIds) {
+        return context.gateway().getInvites(userId).stream()
+                .filter(invite -> roomIds.contains(invite.roomId()))
+                .map(invite -> {
+                    ObjectNode description = JsonFields.createObject()
+                            .put("room_id", invite.roomId().toString())
+                            .put("join_rule", "invite");
+                    for (EventBody body : invite.strippedState()) {
+                        Map.Entry<String, String> names = INVITE_PROPERTIES.get(body.type());
+                        JsonNode value = names == null
+                                ? null
+                                : Contents.parseContent(body).get(names.getKey());
+                        if (names != null && value != null && value.isString()) {
+                            description.set(names.getValue(), value);
+                        }
+                    }
+                    return parseRoom(new JsonFields(description));
+                });
     }
 
     boolean isOtherServer(String serverName) {

@@ -3,14 +3,13 @@ package org.dunmore.weft.server.client.sync;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.Json;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
@@ -27,26 +26,18 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Encodes one sliding sync response. */
 final class SlidingResponse {
-    private static final Set<String> BUMP_TYPES = Set.of(
-            EventTypes.CREATE,
-            EventTypes.MESSAGE,
-            "m.room.encrypted",
-            "m.sticker",
-            "m.call.invite",
-            "m.poll.start",
-            "m.beacon_info");
-    private static final int MAX_BUMP_SCAN_LENGTH = 128;
-
     /** A longer name or URL is available only through {@code required_state}. */
     private static final int MAX_TEXT_LENGTH = 1024;
 
     private final SyncServices services;
+    private final BumpEvents bumpEvents;
     private final TimeSource time;
     private final SyncOutput syncOutput = new SyncOutput(ContentCoding.IDENTITY, 64);
     private final JsonOutput output = syncOutput.getJson().beginObject().beginObject("rooms");
     private final List<RoomDelta> deltas = new ArrayList<>();
 
-    SlidingResponse(SyncServices services, TimeSource time) {
+    SlidingResponse(SyncServices services, BumpEvents bumpEvents, TimeSource time) {
+        this.bumpEvents = bumpEvents;
         this.services = services;
         this.time = time;
     }
@@ -61,7 +52,7 @@ final class SlidingResponse {
         byte[] description = JsonFields.serializeValue(describeRoom(services.timeline()
                         .openReader(delta.reader().viewer(), delta.reader().getRoom()))
                 .put("is_dm", isDirect)
-                .put("membership", delta.reader().access().getMembership().getJsonValue()));
+                .put("membership", getSentMembership(delta).getJsonValue()));
         long descriptionHash = ByteReader.getLong(Sha256.hash(description), 0);
         if (isInitial || previous == null || previous.descriptionHash() != descriptionHash) {
             output.beginValue().writeBytes(description, 1, description.length - 2);
@@ -77,6 +68,12 @@ final class SlidingResponse {
         }
         output.endObject();
         return descriptionHash;
+    }
+
+    /** A later invite or knock has an entry of its own, whose end the token tracks. Until then the room is left. */
+    private static Membership getSentMembership(RoomDelta delta) {
+        Membership membership = delta.reader().access().getMembership();
+        return membership == Membership.INVITE || membership == Membership.KNOCK ? Membership.LEAVE : membership;
     }
 
     Response finishResponse(
@@ -170,20 +167,12 @@ final class SlidingResponse {
         Room room = delta.reader().getRoom();
         ReadAccess access =
                 delta.reader().view().getAccess(delta.reader().viewer().userId());
-        int minPosition =
-                access.isJoined() ? Math.max(0, delta.endPosition() - MAX_BUMP_SCAN_LENGTH) : delta.endPosition();
-        for (int position = delta.endPosition() - 1; position >= minPosition; position--) {
-            StoredEvent event = room.getEvent(position);
-            if (event.isAccepted()
-                    && !event.isMerge()
-                    && BUMP_TYPES.contains(event.getType())
-                    && access.canSee(position)) {
-                output.writeNumber("bump_stamp", Math.clamp(event.getTimestamp(), 0, time.getWallMillis()));
-                return;
-            }
-        }
-        StateEvent member = access.getMemberEvent();
-        if (member != null && (isInitial || !access.isJoined())) {
+        int position = access.isJoined() ? bumpEvents.findLastPosition(room, delta.endPosition()) : -1;
+        StateEvent member = access.isJoined() ? access.findLatestJoin() : access.getMemberEvent();
+        if (position >= 0 && access.canSee(position)) {
+            output.writeNumber(
+                    "bump_stamp", Math.clamp(room.getEvent(position).getTimestamp(), 0, time.getWallMillis()));
+        } else if (member != null && (isInitial || !access.isJoined())) {
             output.writeNumber("bump_stamp", Math.clamp(member.getTimestamp(), 0, time.getWallMillis()));
         }
     }

@@ -38,6 +38,7 @@ final class SyncEndpoint {
     private final SyncServices services;
     private final Cache<SyncOptions.Parameters, SyncOptions> optionsCache = SyncOptions.createCache();
     private final SlidingConnections connections;
+    private final BumpEvents bumpEvents;
     private final ResponseBatcher batcher;
     private final TimeSource time;
     private SyncExtension extension = (_, _) -> new SyncExtension.Update("", new byte[0], false);
@@ -47,6 +48,7 @@ final class SyncEndpoint {
         this.batcher = batcher;
         this.time = time;
         this.services = services;
+        bumpEvents = new BumpEvents(services.timeline().rooms());
         connections = new SlidingConnections(services.tokens());
     }
 
@@ -98,7 +100,7 @@ final class SyncEndpoint {
                 new SlidingExchange(
                         services,
                         connections,
-                        new SlidingResponse(services, time),
+                        new SlidingResponse(services, bumpEvents, time),
                         new DeviceExtensions(extension, viewer, parsed, state.keyCursor()),
                         viewer,
                         parsed,

@@ -1,5 +1,6 @@
 package org.dunmore.weft.server.client.sync;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ import org.dunmore.weft.server.client.history.StateEndpoints;
 import org.dunmore.weft.server.client.levels.DeliveredLevels;
 import org.dunmore.weft.server.client.levels.LevelEdits;
 import org.dunmore.weft.server.client.levels.MergedLevels;
+import org.dunmore.weft.server.client.render.RemoteInvites;
 import org.dunmore.weft.server.client.render.RenderCache;
 import org.dunmore.weft.server.client.render.TimelineServices;
 import org.dunmore.weft.server.client.render.UserDataSource;
@@ -43,12 +45,14 @@ public final class TimelineApi {
     /** All waiting clients read a live event well within this time. Kept longer, it would be promoted. */
     private static final int PAGE_CACHE_MILLIS = 250;
 
+    private final ServerContext context;
     private final TimelineServices services;
     private final SyncRegistry registry;
     private final SyncEndpoint sync;
     private final SearchEndpoint search;
 
     public TimelineApi(ServerContext context, UserDataSource userData) {
+        this.context = context;
         RoomRegistry rooms = context.rooms();
         ViewRegistry views = new ViewRegistry(context.store(), rooms);
         WorkQueue workQueue =
@@ -99,13 +103,30 @@ public final class TimelineApi {
                         "POST", "/_matrix/client/unstable/" + SLIDING_SYNC_FEATURE + "/sync", sync::getSlidingSync)
                 .addAsyncRoute("POST", "/_matrix/client/v3/search", search::searchEvents)
                 .addAsyncRoute("GET", ROOM_PATH + "/messages", history::getMessages)
-                .addAsyncRoute("GET", ROOM_PATH + "/event/{eventId}", history::getEvent)
+                .addAsyncRoute(
+                        "GET",
+                        ROOM_PATH + "/event/{eventId}",
+                        request -> findInviteEvent(request)
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> history.getEvent(request)))
                 .addAsyncRoute("GET", ROOM_PATH + "/context/{eventId}", history::getContext)
                 .addRoute("GET", ROOM_PATH + "/state", state::getState)
                 .addRoute("GET", ROOM_PATH + "/state/{eventType}", state::getStateEvent)
                 .addRoute("GET", ROOM_PATH + "/state/{eventType}/{stateKey}", state::getStateEvent)
                 .addRoute("GET", ROOM_PATH + "/members", state::getMembers)
                 .addRoute("GET", ROOM_PATH + "/joined_members", state::getJoinedMembers);
+    }
+
+    /** Answers a request for the user's invite to a room whose log this server does not follow. */
+    private Optional<Response> findInviteEvent(Request request) {
+        String userId = services.userData().authenticateRequest(request).userId();
+        return context.gateway().getInvites(userId).stream()
+                .filter(invite -> invite.roomId().toString().equals(request.getPathParameter("roomId"))
+                        && invite.eventId().toString().equals(request.getPathParameter("eventId")))
+                .findAny()
+                .map(invite -> Response.fromJson(
+                        RemoteInvites.renderEvent(invite, context.time().getWallMillis())
+                                .put("room_id", invite.roomId().toString())));
     }
 
     /** Returns a value that is random at each start of the server. */

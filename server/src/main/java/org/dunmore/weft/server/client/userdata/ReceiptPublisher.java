@@ -33,7 +33,8 @@ final class ReceiptPublisher {
     }
 
     void publishReceipt(Room room, String userId) {
-        if (room.getServers().getJoinedServers().size() < 2) {
+        // A server that joins later gets the stored receipt.
+        if (!room.getServers().isFederated()) {
             return;
         }
         if (ReceiptGate.namesReaders(room)) {

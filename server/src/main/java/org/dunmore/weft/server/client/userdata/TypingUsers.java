@@ -75,7 +75,9 @@ public final class TypingUsers {
             JsonFields body = JsonFields.parseBody(request).requireProperty("typing");
             int timeoutMillis = Math.min(body.getCount("timeout", DEFAULT_TIMEOUT_MILLIS), MAX_TIMEOUT_MILLIS);
             ClientErrors.requireStorage(context);
-            limiter.acquirePermit(userId);
+            if (routes.isRateLimited(session)) {
+                limiter.acquirePermit(userId);
+            }
             setTyping(room, userId, body.getBoolean("typing", false) ? timeoutMillis : 0);
             return Response.EMPTY_OBJECT;
         });
