@@ -22,12 +22,14 @@ abstract class BatchQueue {
     final MailboxContext context;
     final QueueId queueId;
     private final Table table;
-    private final long startPosition;
     private final long endPosition;
     private final Alarm alarm;
     private final Map<Connection, QueueLink> links = new LinkedHashMap<>();
     private final HopSelector hopSelector;
     private boolean pending;
+
+    /** No row is below it. A scan from an earlier key would step over the storage engine's tombstone of each deleted row. */
+    private long startPosition;
 
     /** {@code table} has a row for each batch, under the queue's ID and the batch's position. {@code endPosition} is exclusive. */
     BatchQueue(MailboxContext context, QueueId queueId, Table table, long startPosition, long endPosition) {
@@ -100,7 +102,7 @@ abstract class BatchQueue {
                 context.getStore()
                         .findLast(
                                 createKey(startPosition),
-                                createKey(Math.min(position, endPosition)),
+                                createKey(Math.clamp(position, startPosition, endPosition)),
                                 (key, _) -> getPosition(key)),
                 0L);
     }
@@ -110,8 +112,15 @@ abstract class BatchQueue {
         return context.getStore()
                 .listKeys(
                         createKey(startPosition),
-                        createKey(Math.min(lastPosition + 1, endPosition)),
+                        createKey(Math.clamp(lastPosition + 1, startPosition, endPosition)),
                         Integer.MAX_VALUE);
+    }
+
+    /** Records that the rows {@code keys} of {@link #listKeys} are deleted. Later rows must have higher positions. */
+    final void skipKeys(List<byte[]> keys) {
+        if (!keys.isEmpty()) {
+            startPosition = getPosition(keys.getLast()) + 1;
+        }
     }
 
     final byte[] createKey(long position) {

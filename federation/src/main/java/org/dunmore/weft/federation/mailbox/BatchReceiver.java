@@ -74,11 +74,12 @@ final class BatchReceiver {
             return forwardedQueues.addBatch(batch, signedBytes, source);
         }
         if (!BatchReceipt.isAcknowledged(context.getStore(), queueId, batch.acknowledgedPosition())) {
-            publisher.reportLostBatches();
             // A connected origin repeats the lost payloads first. Any other may take days, so its batch does not wait.
             if (isOrigin(source, queueId)) {
+                // The claim makes no other origin repeat: an honest one has shown the signed receipt after its Hello.
                 return BatchOutcome.AFTER_LOSS;
             }
+            publisher.reportLostBatches();
         }
         return inbox.applyBatch(batch, signedBytes);
     }

@@ -130,6 +130,7 @@ final class ForwardedQueues {
             addByteCount(queue.queueId, -MailboxContext.countBytes(requireNonNull(store.get(key))));
             store.delete(key);
         }
+        queue.skipKeys(keys);
         if (queue.isEmpty() && queues.remove(queue.series, queue)) {
             queueCountsByOrigin.merge(queue.queueId.origin(), -1, Integer::sum);
         }

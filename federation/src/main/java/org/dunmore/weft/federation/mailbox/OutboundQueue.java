@@ -3,9 +3,12 @@ package org.dunmore.weft.federation.mailbox;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.dunmore.weft.core.codec.ByteWriter;
 import org.dunmore.weft.core.crypto.ServerCertificate;
@@ -14,6 +17,7 @@ import org.dunmore.weft.core.serverlog.ReplicatedStore;
 import org.dunmore.weft.core.serverlog.SerialNumbers;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.admission.TokenBucket;
+import org.dunmore.weft.federation.runtime.Scheduler;
 import org.dunmore.weft.federation.wire.MailboxMessage.QueueId;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,12 @@ final class OutboundQueue extends BatchQueue {
     private static final double REBUILDS_PER_SECOND = 1.0 / 600;
     private static final int REBUILD_BURST_COUNT = 16;
 
+    /** A payload may overtake the backlog of another sender that is longer than its own sender's by this much. */
+    private static final int MAX_LEAD_BYTES = 64 << 10;
+
+    /** New positions repeat the batches in flight, so a backlog that drains within this time keeps its order. */
+    private static final long REORDER_DELAY_MILLIS = 10_000;
+
     private final ReplicatedStore store;
     private final ChunkTable payloads;
     private final RetainedPayloads retained;
@@ -38,6 +48,12 @@ final class OutboundQueue extends BatchQueue {
     private boolean needsRebuild;
     private boolean needsRepetition;
     private boolean hasOpenSeries;
+
+    /** The senders that have added a payload behind the backlog of another since the last reordering. */
+    private final Set<String> delayedSenderIds = new HashSet<>();
+
+    private long reorderMillis = Scheduler.NEVER;
+    private boolean needsReordering;
 
     /** The pending payloads of one sender. */
     record Usage(int byteCount, long lastPayloadId) {}
@@ -52,8 +68,10 @@ final class OutboundQueue extends BatchQueue {
         durablePosition = lastPosition;
         List<PayloadKey> keys = listPayloadKeys();
         keys.forEach(key -> addByteCount(key, key.byteCount()));
-        needsRebuild = !keys.equals(
-                listKeys(lastPosition).stream().map(this::readPayloadKey).toList());
+        needsRebuild = !keys.equals(listKeys(lastPosition).stream()
+                .map(this::readPayloadKey)
+                .sorted(Comparator.comparingLong(PayloadKey::payloadId))
+                .toList());
     }
 
     Usage getUsage(String senderId) {
@@ -66,6 +84,9 @@ final class OutboundQueue extends BatchQueue {
         }
         PayloadKey key = new PayloadKey(
                 queueId.destination(), createSerialNumber(), MailboxContext.countBytes(payload), senderId);
+        if (isBehindBacklog(senderId)) {
+            delayedSenderIds.add(senderId);
+        }
         putPayload(key, payload);
         appendPosition(key);
         releaseAfterSync();
@@ -89,8 +110,42 @@ final class OutboundQueue extends BatchQueue {
         }
         BatchReceipt.deleteReceipts(store, queueId);
         receipt.storeIfHighest(store);
-        listKeys(receipt.position()).forEach(positionKey -> removeBatch(positionKey, retained::addPayload));
+        List<byte[]> positionKeys = listKeys(receipt.position());
+        positionKeys.forEach(positionKey -> removeBatch(positionKey, retained::addPayload));
+        skipKeys(positionKeys);
+        reorderIfDelayed();
         return true;
+    }
+
+    /** Only a receipt calls this, so the positions stay in a split, in which other servers hold copies of the batches. */
+    private void reorderIfDelayed() {
+        long now = context.getScheduler().getNow();
+        delayedSenderIds.retainAll(usagesBySender.keySet());
+        if (delayedSenderIds.isEmpty()) {
+            reorderMillis = Scheduler.NEVER;
+        } else if (reorderMillis == Scheduler.NEVER) {
+            reorderMillis = now + REORDER_DELAY_MILLIS;
+        } else if (now >= reorderMillis) {
+            needsReordering = delayedSenderIds.stream().anyMatch(this::isBehindBacklog);
+            needsRebuild |= needsReordering;
+            delayedSenderIds.clear();
+            reorderMillis = Scheduler.NEVER;
+            wakeQueue();
+        }
+    }
+
+    private boolean isBehindBacklog(String senderId) {
+        int maxByteCount = getUsage(senderId).byteCount + MAX_LEAD_BYTES;
+        return usagesBySender.values().stream().anyMatch(usage -> usage.byteCount > maxByteCount);
+    }
+
+    /** Orders {@code keys} by the bytes of their sender up to each, which keeps the order of each sender. */
+    private static List<PayloadKey> interleaveSenders(List<PayloadKey> keys) {
+        Map<String, Integer> byteCountsBySender = new HashMap<>();
+        Map<PayloadKey, Integer> endOffsets = new HashMap<>();
+        keys.forEach(
+                key -> endOffsets.put(key, byteCountsBySender.merge(key.senderId(), key.byteCount(), Integer::sum)));
+        return keys.stream().sorted(Comparator.comparing(endOffsets::get)).toList();
     }
 
     @Override
@@ -113,8 +168,11 @@ final class OutboundQueue extends BatchQueue {
         if (needsRebuild || !isEpochCurrent) {
             needsRebuild = false;
             hasOpenSeries = false;
-            listKeys(lastPosition).forEach(store::delete);
-            listPayloadKeys().forEach(this::appendPosition);
+            List<byte[]> positionKeys = listKeys(lastPosition);
+            positionKeys.forEach(store::delete);
+            skipKeys(positionKeys);
+            (needsReordering ? interleaveSenders(listPayloadKeys()) : listPayloadKeys()).forEach(this::appendPosition);
+            needsReordering = false;
             releaseAfterSync();
         }
         return true;

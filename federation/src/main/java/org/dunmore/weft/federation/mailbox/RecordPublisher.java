@@ -24,6 +24,11 @@ final class RecordPublisher {
     /** The users whose record may be newer than their rows. They are checked once the server log has returned all rows. */
     private final Set<String> deferredUsers = new LinkedHashSet<>();
 
+    private final RecordBudget budget = new RecordBudget();
+
+    /** The users with a change that waits for the {@link #budget}. */
+    private final Set<String> throttledUsers = new LinkedHashSet<>();
+
     private boolean hasPublishedLoss;
     private boolean hasLostBatches;
 
@@ -71,8 +76,20 @@ final class RecordPublisher {
             changedUsers.addAll(deferredUsers);
             deferredUsers.clear();
         }
+        long now = context.getScheduler().getNow();
+        if (changedUsers.isEmpty()) {
+            throttledUsers.stream()
+                    .filter(userId -> budget.isAvailable(userId, now))
+                    .forEach(changedUsers::add);
+        }
         for (int count = 0; count < USERS_PER_SLICE && !changedUsers.isEmpty(); count++) {
-            updateRecord(changedUsers.removeFirst());
+            String userId = changedUsers.removeFirst();
+            if (budget.isAvailable(userId, now)) {
+                throttledUsers.remove(userId);
+                updateRecord(userId);
+            } else {
+                throttledUsers.add(userId);
+            }
         }
         String serverName = context.getServerName();
         if (!changedUsers.isEmpty()) {
@@ -131,6 +148,10 @@ final class RecordPublisher {
                 context.records().getLastVersion(owner),
                 body);
         context.records().putRecord(record);
+        budget.chargeUser(
+                owner,
+                MailboxContext.countBytes(record.signedBytes()),
+                context.getScheduler().getNow());
         queueRecord(record, recipients);
     }
 

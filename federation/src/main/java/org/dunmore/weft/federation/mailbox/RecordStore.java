@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest known {@link DeviceRecord} of each subject in the federation, and the digests of ranges of their IDs. */
 final class RecordStore {
-    private static final int MAX_BYTES_PER_ORIGIN = 16 << 20;
+    static final int MAX_BYTES_PER_ORIGIN = 16 << 20;
 
     /** The rate of an origin's changes, after a burst of its quota. Every server repeats each of them. */
-    private static final int BYTES_PER_SECOND = 1024;
+    static final int BYTES_PER_SECOND = 1024;
 
     /** A shorter record counts as this long, which limits the heap of the index. */
     private static final int MIN_RECORD_BYTES = 1024;

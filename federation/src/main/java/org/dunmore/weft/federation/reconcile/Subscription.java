@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
 
 /** The receiving half of a {@link RoomLink}: when this server takes a room's events from the peer, and when it stops. */
 public final class Subscription implements InboundStream.Listener {
+    /** The links, subscriptions and announcements that a join and the next leave cause, which the peers' {@link RequestLimit} counts. */
+    private static final int REQUESTS_AFTER_JOIN = 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
 
     private static final int MAX_UNPRODUCTIVE_RESYNCHRONIZATIONS = 3;
@@ -158,6 +161,7 @@ public final class Subscription implements InboundStream.Listener {
         Consumer<@Nullable Status> callback = joinCallback;
         if (callback != null) {
             cancelInbound();
+            joinBudget.spendTokens(local.getNow(), status == Status.CAUGHT_UP ? REQUESTS_AFTER_JOIN : 0);
             joinCallback = null;
             joiningUser = "";
             callback.accept(status);

@@ -330,13 +330,18 @@ class MailboxTest {
     @Test
     void recordChangesOfOneOriginAreLimitedInRate() {
         startServers();
-        for (int count = 0; count < 70; count++) {
-            mail.publishKeys(0, MailboxFixture.getUserId(mail.getName(0)), mail.createRandomBytes(300 << 10));
+        // The origin limits each user, so it takes many to exceed the rate.
+        List<String> userIds = IntStream.range(0, 70)
+                .mapToObj(count -> "@u" + count % 48 + ":" + mail.getName(0))
+                .toList();
+        for (String userId : userIds) {
+            mail.publishKeys(0, userId, mail.createRandomBytes(300 << 10));
             simulation.runFor(5000);
         }
         assertThat(simulation.getNetwork().countBytes(simulation.selectServers(0), simulation.selectServers(1, 2, 3)))
                 .isGreaterThan(16 << 20);
-        assertThat(mail.hasCurrentKeys(1, 0)).isFalse();
+        assertThat(mail.getMailbox(1).findRecordBody(userIds.getLast()))
+                .isNotEqualTo(mail.getMailbox(0).findRecordBody(userIds.getLast()));
     }
 
     @ParameterizedTest

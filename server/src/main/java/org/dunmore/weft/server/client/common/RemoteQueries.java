@@ -29,10 +29,12 @@ public final class RemoteQueries {
     private static final long MAX_REPEAT_MILLIS = 8000;
 
     private final ServerContext context;
+    private final QueryWindows windows;
     private final Map<String, Function<JsonFields, ObjectNode>> handlers = new HashMap<>();
 
     public RemoteQueries(ServerContext context) {
         this.context = context;
+        windows = new QueryWindows(context.eventLoop(), context.gateway()::sendQuery);
         context.gateway().setQueryHandler((origin, request) -> JsonFields.serializeValue(answerPeer(origin, request)));
     }
 
@@ -59,7 +61,7 @@ public final class RemoteQueries {
             return CompletableFuture.completedFuture(
                     resultParser.apply(new JsonFields(runQuery(serverName, arguments))));
         }
-        return askPeer(serverName, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
+        return askPeer(serverName, type, JsonFields.serializeValue(arguments), MIN_REPEAT_MILLIS)
                 .thenApply(result -> {
                     if (result != null && result.has("errcode")) {
                         throw result.get("errcode").stringValue("").equals("M_UNKNOWN")
@@ -102,8 +104,9 @@ public final class RemoteQueries {
         return new MatrixException(429, PENDING_CODE, "the answer is not ready; retry later");
     }
 
-    private CompletableFuture<@Nullable ObjectNode> askPeer(String serverName, byte[] request, long repeatMillis) {
-        return context.gateway().sendQuery(serverName, request).thenCompose(response -> {
+    private CompletableFuture<@Nullable ObjectNode> askPeer(
+            String serverName, String type, byte[] request, long repeatMillis) {
+        return windows.sendQuery(serverName, type, request).thenCompose(response -> {
             ObjectNode result = Json.parseObject(response);
             if (result == null || !PENDING_CODE.equals(result.path("errcode").stringValue(""))) {
                 return CompletableFuture.completedFuture(result);
@@ -113,7 +116,7 @@ public final class RemoteQueries {
             }
             CompletableFuture<Void> timer = new CompletableFuture<>();
             var _ = context.eventLoop().schedule(() -> timer.complete(null), repeatMillis, TimeUnit.MILLISECONDS);
-            return timer.thenCompose(_ -> askPeer(serverName, request, 2 * repeatMillis));
+            return timer.thenCompose(_ -> askPeer(serverName, type, request, 2 * repeatMillis));
         });
     }
 
