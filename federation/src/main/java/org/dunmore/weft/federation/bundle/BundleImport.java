@@ -283,13 +283,14 @@ public final class BundleImport {
             }
             case Message.Pull pull -> {
                 finishRoom();
-                bundles.pulls.applyBundleMessage(writer, pull);
                 if (pull.subject() == Message.PullSubject.INVITES
                         && pull.step() == Message.PullStep.REQUEST
                         && !hasInviteRequest) {
-                    hasInviteRequest = true;
+                    // This refuses a malformed request before it is stored.
                     bundles.inviteBundles.applyRequest(writer, pull);
+                    hasInviteRequest = true;
                 }
+                bundles.pulls.applyBundleMessage(writer, pull);
             }
             case Message.Heads heads -> {
                 finishRoom();

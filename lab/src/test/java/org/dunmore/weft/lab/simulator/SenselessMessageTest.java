@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.view.ViewRegistry;
 import org.dunmore.weft.federation.Effect;
@@ -14,6 +16,9 @@ import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.Protocol;
 import org.dunmore.weft.federation.TimeSource;
 import org.dunmore.weft.federation.archive.ArchiveSettings;
+import org.dunmore.weft.federation.bundle.BundleExport;
+import org.dunmore.weft.federation.bundle.BundleImport;
+import org.dunmore.weft.federation.bundle.ForgedBundles;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +64,44 @@ class SenselessMessageTest implements TimeSource {
         assertThat(startNode().getRooms().findRoom(fixture.roomId())).isNotNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void refusedRecordOfABundleWritesNothingAndTheNodeRestarts(long seed) {
+        MessageGenerator generator =
+                new MessageGenerator(new Random(seed), fixture.getRoom(0), fixture.getUser(1), fixture.getUser(0));
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            for (Class<?> type : MessageGenerator.listRecordTypes(Message.class)) {
+                importMessage(generator.drawFrame(type));
+                nowMillis += 200;
+                if (runUntilIdle(node)) {
+                    node = startNode();
+                }
+            }
+            node = startNode();
+            BundleExport export =
+                    node.getBundles().startExport(fixture.getServer(1).getName(), null, false);
+            assertThat(Stream.generate(export::readChunk).takeWhile(Objects::nonNull))
+                    .isNotEmpty();
+        }
+    }
+
+    private void importMessage(byte[] frame) {
+        BundleImport bundle = node.getBundles().startImport();
+        bundle.addBytes(ForgedBundles.encodeBundle(
+                fixture.getServer(1).getIdentity(),
+                fixture.getServer(0).getIdentity().certificate().key(),
+                fixture.roomId(),
+                frame));
+        long writeCount;
+        do {
+            writeCount = disk.getWriteCount();
+        } while (bundle.runSlice());
+        assertThat(disk.getWriteCount())
+                .as("writes of the refused record %s", HexFormat.of().formatHex(frame))
+                .isEqualTo(writeCount);
+        bundle.finishImport();
+    }
+
     @Override
     public long getMonotonicMillis() {
         return nowMillis;
@@ -85,6 +128,7 @@ class SenselessMessageTest implements TimeSource {
                 new Random(nowMillis));
         started.startEraser(new ViewRegistry(disk, started.getRooms())::getView, Duration.ofDays(7));
         started.startArchives(ArchiveSettings.NONE, () -> {});
+        started.getServerLog().startReplication();
         started.getMailbox()
                 .startMailbox(fixture.simulation().mailboxHandlerFactory.apply(started));
         started.getInvites(fixture.getUser(0).id());

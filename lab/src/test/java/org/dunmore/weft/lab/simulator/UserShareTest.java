@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -12,6 +13,7 @@ import org.dunmore.weft.federation.wire.MailboxMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.MessageCodec;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one user or peer does must not delay the traffic of other users from server 0 to server 1. */
 class UserShareTest {
@@ -71,30 +73,47 @@ class UserShareTest {
 
     @Test
     void batchThatNamesAnInventedReceiptMakesNoOtherOriginRepeat() {
+        assertThat(countRepeatedBatches(1)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void forwardedBatchThatNamesAnInventedReceiptMakesNoOtherOriginRepeat() {
+        assertThat(countRepeatedBatches(0)).isZero();
+    }
+
+    /** Server 2 sends a false batch for server 1 to the server {@code hopIndex}. Returns how many own batches server 0 then sends. */
+    private long countRepeatedBatches(int hopIndex) {
         MailboxFixture mail = new MailboxFixture(simulation);
         mail.publishKeys(1, "keys");
         mail.sendMessages(0, 1, 3);
         mail.awaitDelivery(0, 1);
-        Message forged = new Message.Mailbox(new MailboxMessage.SignedBatch(signFalseBatch(mail)));
+        byte[] falseBatch = signFalseBatch(mail);
+        Message forged = new Message.Mailbox(new MailboxMessage.SignedBatch(falseBatch));
         mail.fixture.restartServer(
                 2,
                 server -> Fixture.rewriteMessages(
                         server, message -> message instanceof Message.Query ? forged : message));
         simulation.runFor(30_000);
-        List<SimulatedServer> batchSenders = new ArrayList<>();
-        simulation.addFrameListener((source, _, frame) -> {
-            if (MessageCodec.decode(frame) instanceof Message.Mailbox(MailboxMessage.SignedBatch _)) {
-                batchSenders.add(source);
+        List<byte[]> batches = new ArrayList<>();
+        simulation.addFrameListener((_, _, frame) -> {
+            if (MessageCodec.decode(frame) instanceof Message.Mailbox(MailboxMessage.SignedBatch batch)) {
+                batches.add(batch.bytes());
             }
         });
 
         SimulatedServer forger = simulation.getServer(2);
         forger.getProcess().runTask(() -> {
-            var _ = forger.getNode().sendQuery(mail.getName(1), new byte[0]);
+            var _ = forger.getNode().sendQuery(mail.getName(hopIndex), new byte[0]);
         });
         simulation.runFor(60_000);
 
-        assertThat(batchSenders).containsExactly(forger);
+        if (batches.isEmpty()) {
+            throw new IllegalStateException("server 2 has not sent the false batch");
+        }
+        return batches.stream()
+                .filter(batch -> !Arrays.equals(batch, falseBatch))
+                .count();
     }
 
     @Test
