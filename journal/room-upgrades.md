@@ -45,6 +45,23 @@ A member once stayed invited for 30 s. A move was recorded as finished with its 
 
 A room whose creators have left can never accept an `m.room.tombstone`, because verdicts are frozen. Lowering the level when the last creator leaves would not help existing rooms, and a default of 100 would let an administrator displace a present creator. So such a room gets another event type.
 
+## Filter, then merge
+
+The second design took each room's resolved winner, and walked to older values if the new room refused it. It so missed the concurrent ones, and seven bugs had that cause. Levels already filtered first. Now `EntryMerger` does so for every entry, over all rooms of a chain at once.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which changes flow? | Only restrictions, never lifted; all | All. A ban by a concurrently banned moderator would otherwise stay for good, and users who were admitted in a split would be stranded |
+| When does a change in the new room follow one of the old? | If a copy names it; if a copy's basis has it, and the copy is as restrictive | The basis. A copy names one event, so the loser of two concurrent bans would override a later unban. A forged basis gains nothing, because its copy must restrict as much |
+| Which registers has a membership? | Those of the specification; without a join that lifts a ban, and without an unban that withdraws the invitation | The second. Rooms do not cancel each other's events, so a restriction must stay a head |
+| What if the basis names a room outside the chain? | Revise the copy; treat it as a user's change | The second. Otherwise withdrawing the first of two upgrades would remove every member from the last room |
+| How is a redacted copy recognized after its erasure? | By the redaction's content; by a later copy | A later copy, which is written first. Any moderator could forge the redaction |
+| How do two releases stop alternating? | Defer to 0.4.0; a basis that it can never hold | The basis, on a repeated copy only, so that 0.4.0 can still undo a first one |
+| Where are the writes of a level? | In an index for each upgrade; in the room's own registers | The room's. The index took one object for each write, and exhausted the heap |
+
+`UpgradeEquivalenceTest` applies each random history also to a room that is never upgraded. One difference is deliberate: leaving a replacement declines concurrent invites to earlier rooms.
+No copy can record such an invite while its user is joined, so it would otherwise bring back whoever leaves.
+
 ## Mistakes
 
 - The second design at first accepted every change that had a copy, so that a later demotion would not undo it. A forged mark then raised a level, and a copy survived a concurrent ban of its original's sender. Now a copy exempts a change only from the decisions that follow it.

@@ -297,6 +297,16 @@ public final class Node implements Protocol, RoomGateway {
     }
 
     @Override
+    public Set<String> listUnverifiedFiles(Room room, int position, byte[] content) {
+        return requireNonNull(media).listUnverifiedFiles(room, position, content);
+    }
+
+    @Override
+    public void fetchCitedFiles(Room room, int position, Set<String> fileIds, String userId) {
+        requireNonNull(media).fetchCitedFiles(room, position, fileIds, userId);
+    }
+
+    @Override
     public List<PeerStatus> getPeerStatuses() {
         return peers.getDirectory().getPeers().stream()
                 .filter(peer -> !peer.getName().equals(context.getServerName()))

@@ -86,6 +86,12 @@ public interface RoomGateway {
     /** Returns every other server that this one knows of. */
     List<PeerStatus> getPeerStatuses();
 
+    /** Returns the IDs of the files that {@code content} cites, and to which the event at {@code position} gives no verified right. */
+    Set<String> listUnverifiedFiles(Room room, int position, byte[] content);
+
+    /** Asks the members of {@code room} for those of {@code fileIds} that the event at {@code position} cites, which verifies its citations. */
+    void fetchCitedFiles(Room room, int position, Set<String> fileIds, String userId);
+
     RecoveryGate getRecovery();
 
     ServerLogGate getServerLog();

@@ -20,6 +20,7 @@ import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.register.EntryWrites;
 import org.dunmore.weft.core.register.Resolution;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,15 @@ public final class RoomState {
                             entry.section(), entry.name(), entry.level(), requireNonNull(findEvent(winner)))));
         }
         return entries;
+    }
+
+    /** Returns the valid writes of one entry of the power levels, newest first. The result is empty in versions without registers. */
+    public Stream<LevelEntry> streamValidWrites(String section, String name) {
+        return resolution == null
+                ? Stream.empty()
+                : EntryWrites.streamValidWrites(resolution, section, name)
+                        .map(write ->
+                                new LevelEntry(section, name, write.level(), requireNonNull(findEvent(write.event()))));
     }
 
     /** Visits each entry that {@code event} changed to another level than it has here, and its winner. Resolves no other state. */

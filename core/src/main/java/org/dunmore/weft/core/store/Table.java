@@ -81,6 +81,7 @@ public enum Table {
     BUNDLE_HEADS(0x4D, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
     BUNDLE_RECEIPTS(0x4E, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     FIRST_DESCRIPTORS(0x4F, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    MISSING_ROOM_VERSIONS(0xD1, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
     BUNDLE_PULLS(0xC0, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     OUTBOUND_INVITES(0xC1, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
     INVITE_INDEX(0xC2, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
@@ -164,8 +165,9 @@ public enum Table {
     /** It describes this disk's queues, so it must not outlast them, or be copied to another disk. */
     CONSUMED_CHUNKS(0xFD, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
 
-    // Room upgrades, aliases and the client view of power levels: 0xC8-0xCF
+    // Room upgrades, aliases and the client view of power levels: 0xC8-0xD0
     UPGRADE_STEPS(0xC8, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    UPGRADE_LINKS(0xD0, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     REMOTE_ALIASES(0xC9, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     MERGED_LEVELS(0xCA, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     LEVEL_WRITES(0xCB, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),

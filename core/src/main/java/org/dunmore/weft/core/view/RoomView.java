@@ -2,6 +2,7 @@ package org.dunmore.weft.core.view;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.Decline;
@@ -29,6 +30,7 @@ public final class RoomView {
     private final Redactions redactions;
     private final Retractions retractions;
     private @Nullable HistoryOrder order;
+    private @Nullable Boolean isReplacement;
     private RoomState state = RoomState.EMPTY;
     private int frontier = StateGraph.EMPTY_FRONTIER;
 
@@ -99,6 +101,27 @@ public final class RoomView {
     /** Returns the read access of {@code userId}, which is valid until the room's next event. */
     public ReadAccess getAccess(String userId) {
         return new ReadAccess(visibilitySettings, ancestry, userId, restricted, expiredEndPosition, false);
+    }
+
+    /**
+     * Returns the position after which events are new to the user of {@code join}. A move continues the membership of the old room,
+     * so it has the position of the create event.
+     */
+    public int getMembershipStartPosition(StateEvent join) {
+        if (isReplacement == null) {
+            isReplacement = RoomMoves.findPredecessorId(room) != null;
+        }
+        return isReplacement && RoomMoves.isMove(room, join) ? 0 : join.getPosition();
+    }
+
+    /** Returns the positions of the user's member events between the {@linkplain #getMembershipStartPosition start} and {@code join}. None is news. */
+    public List<Integer> listAnsweredPositions(StateEvent join) {
+        return getMembershipStartPosition(join) == join.getPosition()
+                ? List.of()
+                : room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, join.getStateKey()).stream()
+                        .map(StateEvent::getPosition)
+                        .filter(position -> position < join.getPosition())
+                        .toList();
     }
 
     /** Returns the event at {@code position} as a timeline shows it, or null if it is never shown. */

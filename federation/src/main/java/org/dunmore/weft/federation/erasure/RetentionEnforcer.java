@@ -15,28 +15,24 @@ import org.dunmore.weft.core.graph.SalvagedExpiry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.RoomGateway;
 import org.dunmore.weft.federation.runtime.Alarm;
 import org.dunmore.weft.federation.runtime.NodeContext;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Applies {@code m.room.retention} (docs/reference/retention.md): it hides the messages that arrived more than {@code max_lifetime}
  * of running time ago, and later erases this server's own.
  */
 final class RetentionEnforcer {
-    private static final String EVENT_TYPE = "m.room.retention";
-
     /** How much longer an erasure waits for a member that is unreachable. */
     private static final long OUTAGE_TIMEOUT_MILLIS = Duration.ofDays(30).toMillis();
 
     /** Exceeds the usual time until a server notices that a member is unreachable. */
     private static final long DETECTION_MILLIS = 15_000;
 
-    private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
     private static final long UNLIMITED_ROOM_INTERVAL_MILLIS =
             Duration.ofHours(1).toMillis();
     private static final int MARKS_PER_LIFETIME = 64;
@@ -91,7 +87,7 @@ final class RetentionEnforcer {
     /** Hides the expired messages before it returns. */
     void startEnforcing() {
         context.rooms().addDeletionListener(limitedRooms::remove);
-        context.rooms().addTypeListener(EVENT_TYPE, (room, _) -> {
+        context.rooms().addTypeListener(RetentionPolicies.EVENT_TYPE, (room, _) -> {
             context.store().put(Table.RETENTION.createKey(room.getNumber()), new byte[0]);
             limitedRooms.computeIfAbsent(room, LimitedRoom::new).alarm.wakeNow();
         });
@@ -105,7 +101,7 @@ final class RetentionEnforcer {
         });
         // A policy that an earlier release has stored, and ignored, has no such row.
         for (Room room : context.rooms().getRooms()) {
-            if (context.store().get(Table.RETENTION.createKey(room.getNumber())) != null) {
+            if (RetentionPolicies.isEnforced(context.store(), room)) {
                 limitedRooms.computeIfAbsent(room, LimitedRoom::new).hideExpiredMessages();
             }
         }
@@ -125,21 +121,6 @@ final class RetentionEnforcer {
             });
             scheduleMarks();
         });
-    }
-
-    /** Returns 0 unless {@code policy} has a positive integer lifetime, and a sender who could redact any message. */
-    private long readLifetimeMillis(Room room, StateEvent policy) {
-        JsonNode lifetime = Contents.parseContent(
-                        room.getEvent(policy.getPosition()).getBody())
-                .path("max_lifetime");
-        return lifetime.isIntegralNumber()
-                        && lifetime.canConvertToLong()
-                        && views.apply(room).isShownInFull(policy.getPosition())
-                        && room.getState(policy.getFrontierBefore())
-                                .getPowerLevels()
-                                .permitsRedaction(policy.getSender())
-                ? Math.clamp(lifetime.longValue(), 0, MAX_LIFETIME_MILLIS)
-                : 0;
     }
 
     /** A room that has, or has had, a policy. */
@@ -165,8 +146,8 @@ final class RetentionEnforcer {
 
         void hideExpiredMessages() {
             frontier = room.getCurrentFrontier();
-            StateEvent policy = room.getCurrentState().get(EVENT_TYPE, "");
-            lifetimeMillis = policy == null ? 0 : readLifetimeMillis(room, policy);
+            StateEvent policy = room.getCurrentState().get(RetentionPolicies.EVENT_TYPE, "");
+            lifetimeMillis = policy == null ? 0 : RetentionPolicies.readLifetimeMillis(views.apply(room), policy);
             if (updateRow(
                     POLICY_POSITION_ROW,
                     lifetimeMillis == 0 ? 0 : requireNonNull(policy).getPosition())) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.event.EventBody;
@@ -212,6 +213,28 @@ public final class MediaService {
     /** Verifies the file's citations in the background. Call it when its uploader becomes known. */
     public void verifyCitations(MediaId id) {
         forwardVerifier.enqueueFile(id);
+    }
+
+    /** See {@link RoomGateway#listUnverifiedFiles}. */
+    public Set<String> listUnverifiedFiles(Room room, int position, byte[] content) {
+        return FileReferences.findCitedFiles(content).stream()
+                .map(id -> new Citation(id, room, position))
+                .filter(citation ->
+                        !context.rights().isShown(citation) || !context.rights().tryVerify(citation))
+                .map(citation -> citation.mediaId().text())
+                .collect(Collectors.toSet());
+    }
+
+    /** See {@link RoomGateway#fetchCitedFiles}. No peer can know better than this server whether a local sender could read an upload. */
+    public void fetchCitedFiles(Room room, int position, Set<String> fileIds, String userId) {
+        for (String fileId : fileIds) {
+            Citation citation = new Citation(new MediaId(fileId), room, position);
+            if (context.rights().isShown(citation)
+                    && (context.files().findUploader(citation.mediaId()) == null
+                            || !citation.getSenderServer().equals(context.node().getServerName()))) {
+                var _ = fetcher.fetchFile(citation, userId, MediaMessage.ManifestRequest.MAX_HOP_LIMIT, 0);
+            }
+        }
     }
 
     /** Returns whether a room to which no other server is joined cites the file. */

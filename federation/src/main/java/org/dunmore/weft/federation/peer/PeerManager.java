@@ -100,6 +100,7 @@ public final class PeerManager {
         inbound = new InboundScheduler(scheduler);
         linkSchedulers = new LinkSchedulers(scheduler);
         directory = new Directory(context, new DirectoryListener());
+        StoredRoomVersions.loadMissingVersions(context.store(), directory);
         sites = new SiteMap(context.getServerName());
         admission = new ConnectionAdmission(context, directory);
         duplicateKeys = new DuplicateKeys(context);
@@ -321,10 +322,11 @@ public final class PeerManager {
         boolean isFirstHello = !connection.hasReceivedHello();
         connection.setFeatures(featurePredictor.recordFeatures(connection.getPeer(), hello.features()));
         connection.getPeer().reportedSiteName = hello.siteName();
+        boolean isFirstRelease = connection.getPeer().release == null;
         connection.getPeer().release = Release.fromHello(hello);
         List<RoomVersion> missingVersions = RoomVersionFeatures.listMissingVersions(hello.features());
         if (!missingVersions.isEmpty()
-                && connection.getPeer().missingRoomVersions.isEmpty()) {
+                && (isFirstRelease || connection.getPeer().missingRoomVersions.isEmpty())) {
             LOG.warn(
                     "{} runs Weft {} and this server {}: it lacks {} of this server's room versions {}",
                     connection.getPeer().getName(),
@@ -334,6 +336,10 @@ public final class PeerManager {
                     RoomVersion.listIdentifiers());
         }
         connection.getPeer().missingRoomVersions = missingVersions;
+        if (storageAvailable) {
+            StoredRoomVersions.storeMissingVersions(
+                    context.store(), connection.getPeer().getName(), missingVersions);
+        }
         if (isFirstHello && connection.isOpen()) {
             listener.onHello(connection);
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway.UndeliveredInvite;
+import org.dunmore.weft.federation.peer.PeerStatus;
 import org.dunmore.weft.federation.wire.MediaMessage;
 import org.dunmore.weft.federation.wire.Message;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,21 @@ class RoomVersionTest {
         Fixture fixture = Fixture.createFixture(simulation.setRoomVersion(RoomVersion.MATRIX_12), 3);
 
         fixture.awaitEvent(OUTDATED, fixture.sendMessage(0));
+    }
+
+    @Test
+    void missingVersionsOfAPeerOutlastARestart() {
+        Fixture fixture = Fixture.createFixture(simulation.setRoomVersion(RoomVersion.MATRIX_12), 3);
+        fixture.awaitEvent(OUTDATED, fixture.sendMessage(0));
+        simulation.runFor(1000);
+        fixture.getServer(OUTDATED).kill();
+
+        fixture.restartServer(0, _ -> {});
+
+        assertThat(fixture.getServer(0).getNode().getPeerStatuses())
+                .filteredOn(peer -> peer.missingRoomVersions().contains(RoomVersion.WEFT_2))
+                .extracting(PeerStatus::name)
+                .containsExactly(invitee.server().getName());
     }
 
     @Test

@@ -457,6 +457,28 @@ class ApplicationServiceTest {
         }
     }
 
+    @Test
+    void serviceGetsTheMessagesOfAReplacementThatPrecedeTheMove() throws InterruptedException {
+        String oldId = cy.createRoom("{'preset':'public_chat'}");
+        server.pullFrom(remoteServer, oldId);
+        bridge.post("/join/" + oldId + AS_PHONE, "{}").assertOk();
+        remoteServer.pullFrom(server, oldId);
+        String newId = RoomUpgradeTest.upgradeRoom(cy, oldId);
+        cy.sendText(newId, "before the move").assertOk();
+        server.pullFrom(remoteServer, newId);
+        ApiFixture.awaitScheduledTasks(500);
+
+        server.pullFrom(remoteServer, oldId);
+
+        List<String> bodies = new ArrayList<>();
+        while (!bodies.contains("before the move")) {
+            takeAcceptedAttempt()
+                    .events
+                    .forEach(event -> bodies.add(event.at("/content/body").stringValue("")));
+        }
+        assertThat(bodies).containsOnlyOnce("before the move");
+    }
+
     private void registerService(ApiFixture fixture, String serviceId) {
         fixture.applicationServices = List.of(new ApplicationService(
                 serviceId,

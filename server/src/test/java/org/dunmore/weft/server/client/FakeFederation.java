@@ -1,5 +1,7 @@
 package org.dunmore.weft.server.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -86,6 +88,23 @@ final class FakeFederation {
         exchangeEvents();
         ApiFixture.awaitScheduledTasks(600);
         exchangeEvents();
+    }
+
+    /** Runs the background work until it writes no further event. */
+    void awaitQuiescence() {
+        awaitAssertions(() -> {
+            int eventCount = countEvents();
+            runBackgroundWork();
+            assertThat(countEvents()).as("the number of stored events").isEqualTo(eventCount);
+        });
+    }
+
+    private int countEvents() {
+        return ApiFixture.submitToLoop(() -> CompletableFuture.completedFuture(servers.stream()
+                        .flatMap(server -> server.rooms.getRooms().stream())
+                        .mapToInt(Room::getLength)
+                        .sum()))
+                .join();
     }
 
     private boolean pullRoom(ApiFixture server, RoomId roomId) {

@@ -1,7 +1,9 @@
 package org.dunmore.weft.server.client;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +13,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventBody;
@@ -55,6 +58,7 @@ final class FakeGateway implements RoomGateway {
     int syncedResponseCount;
     boolean logVerified = true;
     boolean mayLackRows;
+    final Set<String> unverifiedFileIds = new HashSet<>();
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
@@ -63,6 +67,16 @@ final class FakeGateway implements RoomGateway {
     List<PeerStatus> peerStatuses = List.of();
     List<String> lastCandidateServers = List.of();
     BiFunction<String, byte[], byte[]> queryHandler;
+
+    @Override
+    public Set<String> listUnverifiedFiles(Room room, int position, byte[] content) {
+        return unverifiedFileIds.stream()
+                .filter(new String(content, StandardCharsets.UTF_8)::contains)
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public void fetchCitedFiles(Room room, int position, Set<String> fileIds, String userId) {}
 
     @Override
     public List<PeerStatus> getPeerStatuses() {

@@ -391,6 +391,30 @@ class PushTest {
         assertThat(takeAcceptedId()).isEqualTo(eventId);
     }
 
+    @Test
+    void mentionInAReplacementIsPushedAlthoughItPrecedesTheMove() throws InterruptedException {
+        User owner = remoteServer.registerUser("owner");
+        String oldId = owner.createRoom("{'preset':'public_chat'}");
+        server.pullFrom(remoteServer, oldId);
+        bo.joinRoom(oldId).assertOk();
+        bo.put(RULES + "override/.m.rule.tombstone/enabled", "{'enabled':false}")
+                .assertOk();
+        bo.put(RULES + "override/.m.rule.invite_for_me/enabled", "{'enabled':false}")
+                .assertOk();
+        remoteServer.pullFrom(server, oldId);
+        String newId = RoomUpgradeTest.upgradeRoom(owner, oldId);
+        String eventId = owner.put(
+                        "/rooms/" + newId + "/send/m.room.message/1",
+                        "{'msgtype':'m.text','body':'x','m.mentions':{'user_ids':['@bo:a.test']}}")
+                .getString("event_id");
+        server.pullFrom(remoteServer, newId);
+        ApiFixture.awaitScheduledTasks(500);
+
+        server.pullFrom(remoteServer, oldId);
+
+        assertThat(takeAcceptedId()).isEqualTo(eventId);
+    }
+
     private Reply setPusher(User user, String path, String dataProperties) {
         return user.post(
                 "/pushers/set",

@@ -29,18 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A replacement follows the resolved state of the old room. The creator, a moderator and an administrator have a server each. */
 @Tag("slow")
-class UpgradeReconciliationTest {
-    private static final String TOPIC = "m.room.topic";
-
-    private final FakeFederation federation = new FakeFederation();
-    private final ApiFixture west = federation.addServer("a.test");
-    private final ApiFixture east = federation.addServer("b.test");
-    private final ApiFixture north = federation.addServer("c.test");
-    private final User creator = west.registerUser("creator");
-    private final User member = west.registerUser("member");
-    private final User moderator = east.registerUser("moderator");
-    private final User guest = east.registerUser("guest");
-    private final User admin = north.registerUser("admin");
+class UpgradeReconciliationTest extends UpgradeFixture {
     private final String roomId = createRoom("org.dunmore.weft.2", 100);
 
     @Test
@@ -411,12 +400,6 @@ class UpgradeReconciliationTest {
         return entries;
     }
 
-    private String createRoom(String version, int tombstoneLevel) {
-        return federation.createRoom(creator, """
-                {'room_version':'%s','topic':'original','power_level_content_override':{
-                'users':{'@moderator:b.test':50,'@admin:c.test':100},'events':{'m.room.tombstone':%d}}}""".formatted(version, tombstoneLevel), member, moderator, admin);
-    }
-
     private void closeRoomManually(User user) {
         ObjectNode levels = (ObjectNode) getState(user, roomId, EventTypes.POWER_LEVELS);
         putState(
@@ -429,23 +412,6 @@ class UpgradeReconciliationTest {
     private static EventId getLevelsId(ApiFixture server, String id) {
         return requireNonNull(server.getRoom(id).getCurrentState().get(EventTypes.POWER_LEVELS, ""))
                 .getId();
-    }
-
-    private String readValue(String id, String key, String pointer) {
-        return creator.get("/rooms/" + id + "/state/" + key).body().at(pointer).asString("");
-    }
-
-    private void awaitValue(String id, String key, String pointer, String expectedValue) {
-        federation.awaitAssertions(
-                () -> assertThat(readValue(id, key, pointer)).as(key + pointer).isEqualTo(expectedValue));
-    }
-
-    private void awaitMembership(String id, User user, String expectedMembership) {
-        awaitValue(id, "m.room.member/" + user.id, "/membership", expectedMembership);
-    }
-
-    private void awaitLevel(String id, User user, String expectedLevel) {
-        awaitValue(id, EventTypes.POWER_LEVELS, "/users/" + user.id, expectedLevel);
     }
 
     private void awaitAddresses(String expectedId) {

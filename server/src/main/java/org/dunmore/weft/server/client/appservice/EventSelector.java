@@ -16,15 +16,18 @@ import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.ReadAccess;
+import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.LruMap;
+import org.dunmore.weft.server.client.room.PendingMoves;
 import org.dunmore.weft.server.config.ApplicationService;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,8 @@ final class EventSelector {
     private final Function<Room, RoomView> views;
     private final Map<Room, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
+    private final RoomRegistry rooms;
+    private final PendingMoves pendingMoves;
     private final AliasRanges aliasRanges;
     private final ServerLogGate serverLog;
 
@@ -52,6 +57,12 @@ final class EventSelector {
         int eventCount;
 
         int lastEventPosition;
+
+        final @Nullable RoomId predecessorId;
+
+        Members(Room room) {
+            predecessorId = RoomMoves.findPredecessorId(room);
+        }
     }
 
     EventSelector(
@@ -63,6 +74,8 @@ final class EventSelector {
         this.service = service;
         serverName = context.serverName();
         this.aliasFinder = aliasFinder;
+        rooms = context.rooms();
+        pendingMoves = new PendingMoves(context.store());
         aliasRanges = new AliasRanges(context.store(), service);
         serverLog = context.gateway().getServerLog();
         context.rooms().addDeletionListener(membersByRoom::remove);
@@ -91,6 +104,23 @@ final class EventSelector {
                 || (body.type().equals(EventTypes.MEMBER) && ownsUser(Objects.requireNonNullElse(body.stateKey(), "")))
                 || resultsByFrontier.computeIfAbsent(event.getFrontierBefore(), hasJoinedUser)
                 || isReadable.test(event.getPosition());
+    }
+
+    /** Returns whether an upgrade is about to move the service's first user or alias to {@code room}, whose earlier events then concern it. */
+    boolean awaitsMove(Room room) {
+        Members members = updateMembers(room);
+        RoomId predecessorId = members.joinBoundsByUser.isEmpty() ? members.predecessorId : null;
+        Room predecessor = predecessorId == null ? null : rooms.findRoom(predecessorId);
+        if (predecessor == null
+                || service.rooms().containsId(room.getId().toString())
+                || !updateAliasBounds(room).isEmpty()) {
+            return false;
+        }
+        // Until the room names one of its users, the service gets nothing of it, so waiting delays nothing.
+        return members.userIds.isEmpty()
+                ? aliasRanges.matchesAny(aliasFinder.apply(predecessor.getId()))
+                        || !updateMembers(predecessor).userIds.isEmpty()
+                : members.userIds.stream().anyMatch(userId -> pendingMoves.isPending(predecessor, room, userId));
     }
 
     /** An upgrade moves the aliases, and the service then still follows the old room, whose events can arrive later. */
@@ -154,7 +184,7 @@ final class EventSelector {
     }
 
     private Members updateMembers(Room room) {
-        Members members = membersByRoom.computeIfAbsent(room, _ -> new Members());
+        Members members = membersByRoom.computeIfAbsent(room, Members::new);
         StateGraph graph = room.getStateGraph();
         while (members.eventCount < graph.getCommittedEventCount()) {
             StateEvent event = graph.getEvent(members.eventCount++);
@@ -163,7 +193,10 @@ final class EventSelector {
                 members.lastEventPosition = event.getPosition();
                 IntList bounds = members.joinBoundsByUser.getOrDefault(event.getStateKey(), new IntArrayList(2));
                 if ((event.getMembership() == Membership.JOIN) == (bounds.size() % 2 == 0)) {
-                    bounds.add(event.getPosition());
+                    bounds.add(
+                            bounds.isEmpty()
+                                    ? views.apply(room).getMembershipStartPosition(event)
+                                    : event.getPosition());
                     members.joinBoundsByUser.put(event.getStateKey(), bounds);
                 }
             }

@@ -76,6 +76,7 @@ final class RoomTransactions {
         public boolean isBlocked() {
             return !room.isDeleted()
                     && (transactions.isReturning(room)
+                            || transactions.selector.awaitsMove(room)
                             || (!hasOpenTransaction() && transactions.gapWaits.pollGap(room)));
         }
 

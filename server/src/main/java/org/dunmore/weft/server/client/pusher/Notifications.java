@@ -121,7 +121,7 @@ record Notifications(ServerContext context, TimelineServices timeline, Function<
         boolean isDue = (member != null && member.getPosition() == position)
                 ? !timeline.userData().isInviteDeclined(userId, room)
                 : access.isJoined()
-                        && position > requireNonNull(access.findLatestJoin()).getPosition()
+                        && position > view.getMembershipStartPosition(requireNonNull(access.findLatestJoin()))
                         && access.canSee(position);
         return isDue ? PushEvent.readEvent(view, position, bodyReader) : null;
     }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.List;
 import java.util.Map;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.ReadAccess;
@@ -20,6 +21,7 @@ final class Recipient {
     private final RoomRules rules;
     private final ReadAccess access;
     private final int startPosition;
+    private final List<Integer> answeredPositions;
     private final IntList highlightPositions = new IntArrayList(0);
 
     /** The last notifying events that are no highlights. */
@@ -31,11 +33,15 @@ final class Recipient {
         this.rules = rules;
         access = view.getAccess(userId);
         StateEvent member = access.isJoined() ? access.findLatestJoin() : access.getMemberEvent();
-        startPosition =
-                member == null || rules.getMode() == RoomRules.Mode.MUTED ? Integer.MAX_VALUE : member.getPosition();
+        if (member == null || rules.getMode() == RoomRules.Mode.MUTED) {
+            startPosition = Integer.MAX_VALUE;
+        } else {
+            startPosition = access.isJoined() ? view.getMembershipStartPosition(member) : member.getPosition();
+        }
+        answeredPositions = member == null || !access.isJoined() ? List.of() : view.listAnsweredPositions(member);
     }
 
-    /** Returns the position of the user's join or invite, before which no event notifies. */
+    /** Returns the position of the user's invite, or the start of the membership, before which no event notifies. */
     int getStartPosition() {
         return startPosition;
     }
@@ -45,7 +51,9 @@ final class Recipient {
     }
 
     void offerEvent(int position, PushEvent event) {
-        if (position < startPosition || event.getSender().equals(userId)) {
+        if (position < startPosition
+                || answeredPositions.contains(position)
+                || event.getSender().equals(userId)) {
             return;
         }
         PushRules.Outcome outcome = rules.evaluateRules(event, userId).outcome();

@@ -61,7 +61,7 @@ public final class Aliases {
         this.queries = queries;
         aliases = new JsonTable(context.store(), Table.ALIASES);
         aliasesByRoom = new JsonTable(context.store(), Table.ROOM_ALIASES);
-        knownAliases = new KnownAliases(context, new UpgradeLinks(context.rooms(), views));
+        knownAliases = new KnownAliases(context, new UpgradeLinks(context, views));
         queries.addHandler(QUERY_TYPE, query -> answerQuery(requireAlias(query.getString("alias"))));
     }
 

@@ -1,10 +1,10 @@
 package org.dunmore.weft.server.client.room;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -14,108 +14,32 @@ import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.state.StateGraph;
-import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.server.client.levels.LevelDocument;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The resolved state of a replaced room, without the changes that its replacement refuses. It refuses what its own users' decisions
- * forbid: otherwise a moderator who was demoted there could still act through a fork of the old room. An instance is valid until one
- * of the rooms changes.
+ * Decides which changes of a replaced room one of its replacements accepts. It refuses what its own users' decisions forbid: otherwise a
+ * moderator who was demoted there could still act through a fork of the old room. An instance is valid until one of the rooms changes.
  */
 final class CopySource {
     /** The longest chain of grants that is followed. A longer one is accepted in parts, as its copies appear. */
     private static final int MAX_GRANT_DEPTH = 32;
 
-    private final UpgradeLinks links;
     private final WriteIndex index;
     private final Room room;
     private final CopyTarget target;
-    private final List<Room> relatedRooms;
     private final Map<StateWrite, Boolean> verdicts = new HashMap<>();
     private int grantDepth;
 
-    /** {@code relatedRooms} are the rooms whose changes reach {@code target} without this one. */
-    CopySource(UpgradeLinks links, WriteIndex index, CopyTarget target, List<Room> relatedRooms) {
-        this.links = links;
-        this.index = index;
-        this.target = target;
-        this.relatedRooms = relatedRooms;
-        room = index.room;
+    CopySource(UpgradeGraph graph, Room room, Room replacement) {
+        this.room = room;
+        index = graph.getIndex(room);
+        target = new CopyTarget(graph, replacement);
     }
 
-    @Nullable
-    StateWrite selectWrite(WriteIndex.Key key) {
-        return selectInLineage(room.getCurrentState().get(key.type(), key.stateKey()));
-    }
-
-    @Nullable
-    StateWrite selectLevel(LevelDocument.Entry entry) {
-        return index.selectLevel(entry, write -> concernsTarget(write) && isAccepted(write));
-    }
-
-    /** Returns the newest accepted write. What follows a refused unban is refused too. */
-    @Nullable
-    StateWrite selectInLineage(@Nullable StateEvent newest) {
-        StateWrite selected = null;
-        for (StateEvent event = newest; event != null; event = event.getReplacedEvent()) {
-            if (room.getCurrentState().isCanceled(event)) {
-                continue;
-            }
-            event = StateWrite.findAdmission(event);
-            StateWrite write = new StateWrite(room, event);
-            if (!concernsTarget(write)) {
-                continue;
-            }
-            if (isAccepted(write)) {
-                selected = selected == null ? write : selected;
-                if (!event.getType().equals(EventTypes.MEMBER)
-                        || write.isUnban()
-                        || write.isBanOrSeal()
-                        || write.isIncludedIn(index.snapshotFrontier)) {
-                    break;
-                }
-            } else if (write.isUnban()) {
-                selected = null;
-            }
-        }
-        return selected;
-    }
-
-    /** Whoever knows of the upgrade and changes the old room, for example to mark its name, means only that room. Moderation means both. */
-    private boolean concernsTarget(StateWrite write) {
-        StateEvent event = write.event();
-        LevelDocument.Entry entry = write.entry();
-        CopyMark mark = write.findMark();
-        if (index.snapshotFrontier == StateGraph.EMPTY_FRONTIER
-                && ((entry != null && event.getReplacedEvent() == null)
-                        || (mark != null
-                                && relatedRooms.stream()
-                                        .anyMatch(related -> !related.equals(room) && mark.hasOriginalIn(related))))) {
-            return false;
-        }
-        if (event.getType().equals(EventTypes.SEAL)) {
-            // Such a seal voids only the forks of the old room that evade that event. Its copy would void everything.
-            return !Contents.parseContent(write.getBody()).has("ignored_event");
-        }
-        return mark != null
-                || write.isBanOrSeal()
-                || write.isUnban()
-                || (entry != null && entry.section().equals(LevelDocument.USERS))
-                || write.isIncludedIn(index.snapshotFrontier)
-                || !links.followsUpgrade(room, event);
-    }
-
-    private boolean isAccepted(StateWrite write) {
-        LevelDocument.Entry entry = write.entry();
-        if (write.isIncludedIn(index.snapshotFrontier)) {
-            // A level that an earlier room version had dropped before the upgrade stays dropped.
-            return entry == null
-                    || LevelDocument.storesDeltas(room)
-                    || Optional.ofNullable(room.getState(index.snapshotFrontier).get(EventTypes.POWER_LEVELS, ""))
-                            .filter(levels -> levels.hasInLineage(write.event()))
-                            .isPresent();
+    boolean isAccepted(StateWrite write) {
+        if (target.inheritsWrite(write)) {
+            return true;
         }
         Boolean verdict = verdicts.get(write);
         if (verdict == null) {
@@ -187,14 +111,11 @@ final class CopySource {
         if (join == null || userWrites.stream().anyMatch(decisions::precedesCopy)) {
             return false;
         }
-        if (index.snapshotFrontier == StateGraph.EMPTY_FRONTIER) {
-            return isAccepted(new StateWrite(room, StateWrite.findAdmission(join)));
-        }
-        StateWrite admission = selectInLineage(join);
-        return admission != null && admission.admitsUser();
+        StateWrite admission = new StateWrite(room, StateWrite.findAdmission(join));
+        return index.concernsSuccessor(admission) && isAccepted(admission);
     }
 
-    /** Returns the lowest level that a user has set in the replacement, or else the level that an accepted write had granted. */
+    /** Returns the lowest level that a user has set in the replacement, or else that of a creator or of an accepted grant. */
     private long getSenderLevel(StateEvent event, RoomState before, TargetDecisions decisions) {
         LevelDocument.Entry entry = new LevelDocument.Entry(LevelDocument.USERS, event.getSender());
         long latestLevel = decisions
@@ -210,15 +131,23 @@ final class CopySource {
                 .mapToLong(StateWrite::getPermissiveness)
                 .min()
                 .orElseGet(() -> {
-                    StateWrite grant = usedLevels.getUserLevel(event.getSender()) <= latestLevel
-                            ? null
-                            : index.selectLevel(
-                                    usedEntry,
-                                    write -> write.isIncludedIn(event.getFrontierBefore()) && isAccepted(write));
-                    return grant == null || grant.level() == null
-                            ? latestLevel
-                            : Math.max(latestLevel, grant.getPermissiveness());
+                    long usedLevel = usedLevels.getUserLevel(event.getSender());
+                    return usedLevel <= latestLevel || usedLevels.isCreator(event.getSender())
+                            ? Math.max(usedLevel, latestLevel)
+                            : Math.max(latestLevel, getGrantedLevel(usedEntry, event));
                 });
+    }
+
+    /** Returns the value of {@code entry} before {@code event} among the accepted writes, or the lowest level if it has none. */
+    private long getGrantedLevel(LevelDocument.Entry entry, StateEvent event) {
+        return EntryMerger.listRoomHeads(
+                        index,
+                        CopiedRegister.createForEntry(entry),
+                        write -> write.isIncludedIn(event.getFrontierBefore()) && isAccepted(write))
+                .stream()
+                .min(Comparator.comparingLong(StateWrite::getPermissiveness))
+                .map(StateWrite::level)
+                .orElse(Long.MIN_VALUE);
     }
 
     /** A level that a state of the replacement demands, and the entries that determine it. */
@@ -252,7 +181,12 @@ final class CopySource {
                         new LevelDocument.Entry("", "state_default")));
         LevelDocument.Entry entry = write.entry();
         if (entry == null) {
-            return List.of(type);
+            return event.getType().equals(RetentionPolicies.EVENT_TYPE)
+                            && room.getState(event.getFrontierBefore())
+                                    .getPowerLevels()
+                                    .permitsRedaction(event.getSender())
+                    ? List.of(type, new Requirement("redact", PowerLevels::getRedactLevel))
+                    : List.of(type);
         }
         Requirement newValue =
                 new Requirement(_ -> Objects.requireNonNullElse(write.level(), Long.MIN_VALUE), List.of());
@@ -262,8 +196,7 @@ final class CopySource {
                     : List.of(type, newValue, createRankRequirement(entry.name()));
         }
         ToLongFunction<RoomState> oldLevel = state -> Objects.requireNonNullElse(
-                LevelDocument.parseContent(LevelDocument.readContent(target.room, state))
-                        .findLevel(entry),
+                state.getPowerLevels().findEntryLevel(entry.section(), entry.name()),
                 LevelDocument.getDefaultLevel(entry));
         return List.of(type, newValue, new Requirement(oldLevel, List.of(entry)));
     }

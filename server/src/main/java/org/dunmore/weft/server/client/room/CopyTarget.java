@@ -2,117 +2,78 @@ package org.dunmore.weft.server.client.room;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.graph.RoomRegistry;
-import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.client.levels.LevelDocument;
-import org.jspecify.annotations.Nullable;
 
-/** A replacement room. It separates the values that its users have set from the copies. */
+/** A replacement room, whose users' decisions can refuse the changes of earlier rooms. */
 final class CopyTarget {
     private static final int MAX_COPY_COUNT = 8;
 
-    final WriteIndex index;
     final Room room;
 
-    private final RoomRegistry rooms;
+    private final UpgradeGraph graph;
+    private final WriteIndex index;
 
-    CopyTarget(RoomRegistry rooms, WriteIndex index) {
-        this.rooms = rooms;
-        this.index = index;
-        room = index.room;
+    CopyTarget(UpgradeGraph graph, Room room) {
+        this.graph = graph;
+        this.room = room;
+        index = graph.getIndex(room);
     }
 
-    /** A copy that this server may not revise counts as a user's value. */
-    private boolean isUserWrite(StateWrite write) {
-        CopyMark mark = write.findMark();
-        return mark == null || !mark.isRevisable(rooms);
-    }
-
-    /** Returns the last value that a user has given to the key. A join counts as the invite that it accepts. */
-    @Nullable
-    StateWrite findUserWrite(String type, String stateKey) {
-        return streamUserWrites(type, stateKey).findFirst().orElse(null);
-    }
-
-    /** Returns the users' writes in the lineage of the key, newest first. */
+    /** Returns the users' writes of the key, newest first. A join counts as the invite that it accepts. */
     Stream<StateWrite> streamUserWrites(String type, String stateKey) {
-        RoomState state = room.getCurrentState();
-        return Stream.iterate(
-                        Optional.ofNullable(state.get(type, stateKey)),
-                        Optional::isPresent,
-                        event -> event.map(this::findPrevious))
-                .map(event -> new StateWrite(room, StateWrite.findAdmission(event.orElseThrow())))
-                .filter(write -> !state.isCanceled(write.event()) && isUserWrite(write));
-    }
-
-    private @Nullable StateEvent findPrevious(StateEvent event) {
-        StateEvent admission = StateWrite.findAdmission(event);
-        CopyMark mark = CopyMark.findMark(room, admission);
-        StateEvent previous = admission.getReplacedEvent();
-        // An erasure removes the mark of a redacted copy.
-        while (previous != null
-                && mark != null
-                && mark.isUntouched()
-                && new StateWrite(room, previous).getBody().erasure() != null) {
-            previous = previous.getReplacedEvent();
-        }
-        return previous;
-    }
-
-    @Nullable
-    StateWrite findUserLevel(LevelDocument.Entry entry) {
-        return index.selectLevel(entry, this::isUserLevel);
+        return index.streamWrites(new WriteIndex.Key(type, stateKey), _ -> true)
+                .filter(write -> !write.isProfileChange())
+                .map(write -> new StateWrite(room, StateWrite.findAdmission(write.event())))
+                .filter(write -> !index.isCopy(write));
     }
 
     Stream<StateWrite> streamUserLevels(LevelDocument.Entry entry) {
-        return index.listWrites(entry).stream().filter(write -> isUserLevel(write) && index.isValid(write));
+        return index.streamLevelWrites(entry, _ -> true);
     }
 
-    private boolean isUserLevel(StateWrite write) {
-        return write.event().getReplacedEvent() != null && isUserWrite(write);
+    /** Returns whether the state from which this room was created had {@code write}, or a copy of it. */
+    boolean inheritsWrite(StateWrite write) {
+        UpgradeGraph.Node node = graph.getNode(room);
+        Room predecessor = node.predecessor();
+        if (predecessor == null || predecessor.equals(write.room())) {
+            return predecessor != null && write.isIncludedIn(node.predecessorFrontier());
+        }
+        CopyTarget earlier = new CopyTarget(graph, predecessor);
+        return earlier.inheritsWrite(write)
+                || earlier.streamCopies(write).anyMatch(copy -> copy.isIncludedIn(node.predecessorFrontier()));
     }
 
-    /** Returns the level with which the upgrade created the room. */
-    @Nullable
-    Long findInitialLevel(LevelDocument.Entry entry) {
-        List<StateWrite> writes = index.listWrites(entry);
-        return writes.isEmpty() || writes.getFirst().event().getReplacedEvent() != null
-                ? null
-                : writes.getFirst().level();
-    }
-
-    /** Returns the first events that name {@code original} and have its value, so that whoever follows one has seen that value. */
+    /** Returns the first events whose marks cover {@code original}. Any sender can write a mark, so it must gain that sender nothing. */
     Stream<StateWrite> streamCopies(StateWrite original) {
-        return streamWritesOfKey(room, original.event())
-                .filter(write -> write.isCopyOf(original) && hasValueOf(write, original))
+        List<StateEvent> events = room.getStateGraph()
+                .listEventsOfKey(original.event().getType(), original.event().getStateKey());
+        return events.stream()
+                .map(event -> new StateWrite(room, event))
+                .filter(index::isMarked)
+                .filter(copy -> {
+                    CopyMark mark = copy.findMark();
+                    return mark != null
+                            && mark.coversWrite(original)
+                            && (hasValueOf(copy, original) || copy.getSenderLevel() >= original.getSenderLevel());
+                })
                 .limit(MAX_COPY_COUNT);
     }
 
     /** Compares only what a redaction keeps. */
-    private boolean hasValueOf(StateWrite copy, StateWrite original) {
+    private static boolean hasValueOf(StateWrite copy, StateWrite original) {
         LevelDocument.Entry entry = original.entry();
         if (entry != null) {
-            return Objects.equals(
-                    original.level(),
-                    LevelDocument.readLevels(room, copy.event().getFrontierAfter())
-                            .findLevel(entry));
+            return Objects.equals(original.level(), copy.selectEntry(entry).level());
         }
-        return switch (original.event().getType()) {
-            case EventTypes.MEMBER, EventTypes.SEAL ->
-                copy.isBanOrSeal() == original.isBanOrSeal() && copy.admitsUser() == original.admitsUser();
-            default -> Contents.redactContent(copy.getBody()).equals(Contents.redactContent(original.getBody()));
-        };
-    }
-
-    /** Returns all events of {@code room} with the type and the state key of {@code event}, which can be of another room. */
-    static Stream<StateWrite> streamWritesOfKey(Room room, StateEvent event) {
-        return room.getStateGraph().listEventsOfKey(event.getType(), event.getStateKey()).stream()
-                .map(listed -> new StateWrite(room, listed));
+        return original.event().getMembership() != Membership.NONE
+                        || original.event().getType().equals(EventTypes.SEAL)
+                ? copy.isBanOrSeal() == original.isBanOrSeal() && copy.admitsUser() == original.admitsUser()
+                : Contents.redactContent(copy.getBody()).equals(Contents.redactContent(original.getBody()));
     }
 }

@@ -213,7 +213,7 @@ public final class LostChangeNotifier {
         StateEvent nameEvent = room.getState(event.getFrontierBefore()).get("m.room.name", "");
         String name = nameEvent == null
                 ? ""
-                : new UpgradeLinks(context.rooms(), views)
+                : new UpgradeLinks(context, views)
                         .readContent(room, nameEvent)
                         .path("name")
                         .stringValue("");

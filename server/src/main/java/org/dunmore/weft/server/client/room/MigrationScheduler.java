@@ -134,6 +134,7 @@ final class MigrationScheduler {
         }
         checkedFrontiers.put(roomId, room.getCurrentFrontier());
         if (context.commitGate().isStorageAvailable()) {
+            links.storeLinks(room);
             addresses.returnAddresses(room);
             reopenIfNeeded(room);
         } else {
@@ -226,6 +227,7 @@ final class MigrationScheduler {
                     .filter(id -> context.rooms().findRoom(id) == null)
                     .forEach(this::watchRoom);
             watchRoom(successorId);
+            links.listHeldPredecessors(room).forEach(predecessor -> watchRoom(predecessor.getId()));
             RecoveryGate recovery = context.gateway().getRecovery();
             if (!context.commitGate().isStorageAvailable()
                     || Stream.of(roomId, successorId)
@@ -245,7 +247,13 @@ final class MigrationScheduler {
             return move.exceptionally(_ -> null)
                     .thenRun(() -> migration.moveAddresses(addresses))
                     .thenCompose(_ -> copyAfterBacklog(migration))
-                    .thenCompose(_ -> move);
+                    .thenCompose(_ -> move)
+                    .thenRun(() -> {
+                        if (reconciler.awaitsFiles()) {
+                            throw MatrixException.createForbiddenError(
+                                    "a copy omits a file whose citation in " + roomId + " is not verified");
+                        }
+                    });
         }
 
         private CompletableFuture<Void> copyAfterBacklog(RoomMigration migration) {

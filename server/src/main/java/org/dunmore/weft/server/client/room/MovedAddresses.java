@@ -24,6 +24,7 @@ final class MovedAddresses {
 
     private final RoomUpgrades.Services services;
     private final UpgradeLinks links;
+    private final SpaceLinks spaceLinks;
 
     /** What was moved, by the IDs of the room and of its replacement. */
     private final JsonTable moves;
@@ -31,6 +32,7 @@ final class MovedAddresses {
     MovedAddresses(RoomUpgrades.Services services, UpgradeLinks links) {
         this.services = services;
         this.links = links;
+        spaceLinks = new SpaceLinks(services, links);
         moves = new JsonTable(services.context().store(), Table.MOVED_ADDRESSES);
     }
 
@@ -47,6 +49,7 @@ final class MovedAddresses {
         if (services.directory().moveEntry(roomId, successorId)) {
             move.put(PUBLISHED, true);
         }
+        spaceLinks.addLinks(roomId, successorId);
         storeMove(
                 roomId,
                 move.put(FINISHED, true)
@@ -71,6 +74,7 @@ final class MovedAddresses {
                     if (move.has(PUBLISHED)) {
                         var _ = services.directory().moveEntry(holderId, room.getId());
                     }
+                    spaceLinks.removeLinks(holderId);
                     reopenMoves(holderId);
                 }
             }

@@ -14,12 +14,14 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Declines;
+import org.dunmore.weft.core.view.RoomMoves;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.client.common.SlicedLoop;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /** This server's part of a room upgrade: it moves the local members and addresses, and copies state. Every step is idempotent. */
 final class RoomMigration {
@@ -30,6 +32,7 @@ final class RoomMigration {
     private final UpgradeLinks links;
     private final StateReconciler reconciler;
     private final JsonTable finishedSteps;
+    private final PendingMoves pendingMoves;
     private final Room room;
     private final RoomId successorId;
     private final StateEvent tombstone;
@@ -49,6 +52,7 @@ final class RoomMigration {
         context = services.context();
         successorId = tombstone.successorId();
         finishedSteps = new JsonTable(context.store(), Table.UPGRADE_STEPS);
+        pendingMoves = new PendingMoves(context.store());
         upgraderIds = links.listTombstones(room).stream()
                 .map(listed -> listed.event().getSender())
                 .distinct()
@@ -76,14 +80,7 @@ final class RoomMigration {
 
     private boolean hasCopiedInvite(String userId) {
         Room successor = context.rooms().findRoom(successorId);
-        if (successor == null) {
-            return false;
-        }
-        StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
-        return member != null
-                && member.getMembership() == Membership.INVITE
-                && CopyMark.findMark(successor, member) != null
-                && !hasLeft(successor, userId);
+        return successor != null && pendingMoves.hasCopiedInvite(successor, userId);
     }
 
     /** Copies the state that the upgrade saw, if a local user has created the replacement. */
@@ -129,13 +126,36 @@ final class RoomMigration {
                             && isMember(userId)
                             && isAdmitted(successor, userId)) {
                         ClientErrors.requireStorage(context);
-                        services.memberships().joinRoom(successor, userId, null);
-                        if (!isFinished(userId)) {
-                            services.settings().copyRoomSettings(userId, room.getId(), successorId);
-                        }
-                        markFinished(userId);
+                        joinSuccessor(successor, userId);
                     }
                 });
+    }
+
+    /** The record of a finished move does not outlast a data loss, but the user's events in the replacement do. */
+    private void joinSuccessor(Room successor, String userId) {
+        boolean isFirstMove = !pendingMoves.hasAnswered(successor, userId);
+        StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
+        boolean hasJoinedSinceStart = RoomAccess.isJoined(successor, userId)
+                && member != null
+                && context.gateway()
+                        .getRecovery()
+                        .isAuthoredSinceStart(
+                                successor,
+                                org.dunmore.weft.core.view.Memberships.findFirstJoin(member)
+                                        .getPosition())
+                && StateWrite.findAdmission(member).getReplacedEvent() == null;
+        if (!RoomAccess.isJoined(successor, userId) && (isFirstMove || hasCopiedInvite(userId))) {
+            ObjectNode content = services.createMovedJoin(links, room, userId);
+            if (isFirstMove) {
+                content.put(RoomMoves.PROPERTY, room.getId().toString());
+            }
+            services.memberships().authorMemberEvent(successor, userId, userId, content);
+            services.memberships().confirmJoin(successorId, userId);
+        }
+        if (!isFinished(userId) && (isFirstMove || hasJoinedSinceStart)) {
+            services.settings().copyRoomSettings(userId, room.getId(), successorId);
+        }
+        markFinished(userId);
     }
 
     private static boolean isAdmitted(Room successor, String userId) {
@@ -167,7 +187,7 @@ final class RoomMigration {
         return successor == null
                 ? CompletableFuture.completedFuture(null)
                 : reconciler
-                        .reconcileChanges(successor, upgraderIds)
+                        .reconcileChanges(room, successor, upgraderIds, tombstone.getSender())
                         .thenCompose(_ -> services.rooms().prepareRoom(room.getId()))
                         .thenRun(this::keepRoomClosed);
     }

@@ -1,8 +1,6 @@
 package org.dunmore.weft.server.client.room;
 
-import java.util.Comparator;
 import java.util.Objects;
-import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
@@ -23,12 +21,9 @@ record RoomReopener(RoomUpgrades.Services services, UpgradeLinks links, Room roo
         if (closing == null) {
             return;
         }
-        PowerLevels levels = room.getCurrentState().getPowerLevels();
         ObjectNode content = LevelDocument.readContent(room, room.getCurrentState())
                 .put("events_default", readDefaultLevel(closing.getFrontierBefore()));
-        services.listLocalMembers(room).stream()
-                .filter(userId -> levels.getUserLevel(userId) >= levels.getRequiredLevel(EventTypes.POWER_LEVELS, true))
-                .max(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId)))
+        services.findLocalAuthor(room, EventTypes.POWER_LEVELS)
                 .ifPresent(userId -> services.authorIfPermitted(
                         room, userId, EventTypes.POWER_LEVELS, "", LevelDocument.encodeChange(room, content)));
     }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
@@ -40,7 +41,7 @@ public final class RoomUpgrades {
     public static final String UNCHECKED_SERVERS = "org.dunmore.weft.unchecked_servers";
 
     private static final String ADDITIONAL_CREATORS = "additional_creators";
-    private static final long MIN_CLOSED_LEVEL = 50;
+    private static final long CLOSED_LEVEL = 50;
 
     /** The most that one upgrade takes of a user's allowance of bulk events, so that a room of any size can be upgraded. */
     private static final int MAX_CHARGED_EVENTS = 1000;
@@ -76,10 +77,29 @@ public final class RoomUpgrades {
         }
 
         Optional<String> findLocalUpgrader(Room room) {
+            return findHighestMember(room, userId -> UpgradeLinks.mayUpgrade(room, userId));
+        }
+
+        /** Returns the highest local member who has the level for the state {@code type}. */
+        Optional<String> findLocalAuthor(Room room, String type) {
+            PowerLevels levels = room.getCurrentState().getPowerLevels();
+            return findHighestMember(
+                    room, userId -> levels.getUserLevel(userId) >= levels.getRequiredLevel(type, true));
+        }
+
+        private Optional<String> findHighestMember(Room room, Predicate<String> filter) {
             PowerLevels levels = room.getCurrentState().getPowerLevels();
             return listLocalMembers(room).stream()
-                    .filter(userId -> UpgradeLinks.mayUpgrade(room, userId))
+                    .filter(filter)
                     .max(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId)));
+        }
+
+        /** Returns the content of a join with the name and the avatar that {@code userId} has in the old {@code room}. */
+        ObjectNode createMovedJoin(UpgradeLinks links, Room room, String userId) {
+            StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
+            return member == null || member.getMembership() != Membership.JOIN || links.isRedacted(room, member)
+                    ? memberships.createContent(userId, Membership.JOIN)
+                    : links.readContent(room, member).retain("membership", "displayname", "avatar_url");
         }
 
         void closeRoom(Room room, String userId, RoomId successorId) {
@@ -123,8 +143,10 @@ public final class RoomUpgrades {
             return LevelDocument.readContent(room, state).path("events_default").longValue(0) >= getClosedLevel(state);
         }
 
+        /** An {@code events_default} above {@code redact} would cancel concurrent redactions. */
         private static long getClosedLevel(RoomState state) {
-            return Math.max(MIN_CLOSED_LEVEL, state.getPowerLevels().getDefaultUserLevel() + 1);
+            PowerLevels levels = state.getPowerLevels();
+            return Math.max(Math.min(CLOSED_LEVEL, levels.getRedactLevel()), levels.getDefaultUserLevel() + 1);
         }
 
         void authorIfPermitted(Room room, String userId, String type, @Nullable String stateKey, ObjectNode content) {
@@ -140,7 +162,7 @@ public final class RoomUpgrades {
     public RoomUpgrades(Services services, Function<Room, RoomView> views) {
         this.services = services;
         context = services.context();
-        links = new UpgradeLinks(context.rooms(), views);
+        links = new UpgradeLinks(context, views);
         scheduler = new MigrationScheduler(services, links);
         scheduler.startMigrations();
     }
@@ -235,6 +257,7 @@ public final class RoomUpgrades {
             // The new room and the tombstone commit together. The migration does the rest, also after a restart.
             RoomId successorId =
                     createSuccessor(room, userId, version, creators).getId();
+            services.settings().copyRoomSettings(userId, room.getId(), successorId);
             announceOutdatedServers(room, userId, report.path(OUTDATED_SERVERS));
             services.closeRoom(room, userId, successorId);
             return scheduler
@@ -274,11 +297,7 @@ public final class RoomUpgrades {
 
         List<EventBody> events = List.of(
                 RoomAccess.createBody(userId, EventTypes.CREATE, "", create),
-                RoomAccess.createBody(
-                        userId,
-                        EventTypes.MEMBER,
-                        userId,
-                        services.memberships().createContent(userId, Membership.JOIN)),
+                RoomAccess.createBody(userId, EventTypes.MEMBER, userId, services.createMovedJoin(links, room, userId)),
                 RoomAccess.createBody(userId, EventTypes.POWER_LEVELS, "", levels));
         RoomPlan.requireAuthorized(events);
         return CreateRoomEndpoint.storeRoom(context, services.memberships(), events);
@@ -313,7 +332,7 @@ public final class RoomUpgrades {
                     ObjectNode report = JsonFields.createObject().put("new_version", version.getIdentifier());
                     ArrayNode outdatedNames = report.putArray(OUTDATED_SERVERS);
                     for (PeerStatus peer : context.gateway().getPeerStatuses()) {
-                        if (peer.releaseKnown()
+                        if ((peer.releaseKnown() || peer.missingRoomVersions().contains(version))
                                 && serverNames.remove(peer.name())
                                 && peer.missingRoomVersions().contains(version)) {
                             outdatedNames.add(peer.name());

@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.EventBody;
@@ -15,26 +14,23 @@ import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.core.view.Seals;
+import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * Computes the events that make a replacement follow the rooms that it replaces (docs/reference/upgrades.md). The value of each entry is a function
- * of the stored rooms: the merge of their resolved values with the value that a user has set in the replacement.
- */
+/** Computes the events that give a replacement the values of the {@link EntryMerger} (docs/reference/upgrades.md). */
 final class StateCopier {
-    private static final int MAX_REPEATED_INVITES = 32;
-
-    private final KeyValueStore store;
+    private final ServerContext context;
     private final UpgradeLinks links;
-    private final List<WriteIndex> sources;
-    private final CopyTarget target;
-    private final List<Room> relatedRooms;
+    private final UpgradeGraph graph;
+    private final Room target;
+    private final Room predecessor;
+    private final WriteIndex targetIndex;
 
     /**
      * An event that the replacement needs.
@@ -50,348 +46,375 @@ final class StateCopier {
             @Nullable String senderId,
             boolean isReversal) {}
 
-    /** The first of {@code sources} is the predecessor of {@code target}. The others stem from concurrent upgrades. */
-    StateCopier(KeyValueStore store, UpgradeLinks links, List<WriteIndex> sources, CopyTarget target) {
-        this.store = store;
-        this.links = links;
-        this.sources = sources;
-        this.target = target;
-        relatedRooms = Stream.concat(
-                        sources.stream().map(source -> source.room), links.listHeldPredecessors(target.room).stream())
-                .toList();
+    /**
+     * What one key needs.
+     *
+     * @param copy null if this server can improve nothing
+     * @param unverifiedOriginal an original whose copy lacks {@code unverifiedFileIds} until this server has verified their citations
+     */
+    record KeyChange(@Nullable Copy copy, @Nullable StateWrite unverifiedOriginal, Set<String> unverifiedFileIds) {
+        static final KeyChange NONE = new KeyChange(null, null, Set.of());
     }
 
-    List<WriteIndex> listIndexes() {
-        return Stream.concat(sources.stream(), Stream.of(target.index)).toList();
+    /** The level that an entry must have, and the write to which its copy refers. */
+    record LevelChange(LevelDocument.Entry entry, @Nullable Long level, StateWrite original) {}
+
+    StateCopier(ServerContext context, UpgradeLinks links, UpgradeGraph graph) {
+        this.context = context;
+        this.links = links;
+        this.graph = graph;
+        target = graph.getTarget().room();
+        predecessor = Objects.requireNonNull(graph.getTarget().predecessor());
+        targetIndex = graph.getIndex(target);
     }
 
     /** Returns the keys that the upgrade saw. The join rule and the members follow the bans and the history visibility. */
     List<WriteIndex.Key> listSnapshotKeys() {
-        return sources
-                .getFirst()
-                .room
-                .getState(sources.getFirst().snapshotFrontier)
+        return predecessor
+                .getState(graph.getTarget().predecessorFrontier())
                 .listEvents(event -> WriteIndex.isCopiedByKey(event) && event.getMembership() != Membership.LEAVE)
                 .stream()
                 .sorted(Comparator.comparingInt(event -> Memberships.isPresent(event.getMembership())
                         ? 2
                         : event.getType().equals(EventTypes.JOIN_RULES) ? 1 : 0))
-                .map(event -> new WriteIndex.Key(event.getType(), event.getStateKey()))
+                .map(WriteIndex.Key::new)
                 .toList();
     }
 
     /** Returns the keys whose value can differ from the snapshot's. A late event can also cancel an event of the snapshot. */
     Set<WriteIndex.Key> listChangedKeys() {
         Set<WriteIndex.Key> keys = new LinkedHashSet<>();
-        sources.getFirst().addResolvedChanges();
-        sources.forEach(source -> keys.addAll(source.lateKeys));
-        keys.addAll(target.index.lateKeys);
+        for (WriteIndex index : graph.listIndexes()) {
+            index.addResolvedChanges();
+            keys.addAll(index.lateKeys);
+        }
         return keys;
     }
 
     Set<LevelDocument.Entry> listChangedEntries() {
         Set<LevelDocument.Entry> entries = new LinkedHashSet<>();
-        listIndexes().forEach(index -> entries.addAll(index.lateEntries));
+        graph.listIndexes().forEach(index -> entries.addAll(index.lateEntries));
         return entries;
     }
 
-    List<StateEvent> listRedactableCopies() {
-        return target.index.redactableCopies;
+    /** Returns the next event that the replacement needs for {@code key}. */
+    KeyChange findKeyChange(WriteIndex.Key key) {
+        StateEvent event = target.getCurrentState().get(key.type(), key.stateKey());
+        StateWrite current = event == null ? null : new StateWrite(target, event);
+        return key.type().equals(EventTypes.MEMBER) ? findMemberChange(key, current) : findSettingChange(key, current);
     }
 
-    /** Returns the next event that the replacement needs for {@code key}, or null. */
-    @Nullable
-    Copy createCopy(WriteIndex.Key key) {
-        StateWrite userWrite = target.findUserWrite(key.type(), key.stateKey());
-        StateWrite sourceWrite = mergeSources(source -> selectNextWrite(source, key));
-        // A kick ends one membership, so any removal in the replacement has fulfilled it.
-        boolean isFulfilled = sourceWrite != null
-                && sourceWrite.isKick()
-                && target.streamUserWrites(key.type(), key.stateKey()).anyMatch(write -> !write.admitsUser());
-        StateWrite winner = isFulfilled ? userWrite : mergeWrites(sourceWrite, userWrite);
-        StateEvent current = target.room.getCurrentState().get(key.type(), key.stateKey());
-        if (current == null
-                ? winner == null
-                : (winner != null && winner.equals(new StateWrite(target.room, StateWrite.findAdmission(current))))) {
-            return null;
+    private KeyChange findSettingChange(WriteIndex.Key key, @Nullable StateWrite current) {
+        EntryMerger.Result result = new EntryMerger(graph).mergeRegister(CopiedRegister.createForKey(key));
+        StateWrite winner = result.winner();
+        if (key.type().equals(EventTypes.ENCRYPTION) && !hasAlgorithm(winner)) {
+            // Clients never leave encryption, and cannot send without an algorithm.
+            winner = current == null || hasAlgorithm(current) ? null : findEncryption(key);
+            if (winner == null) {
+                return KeyChange.NONE;
+            }
         }
+        List<StateWrite> restrictions = result.uncopiedRestrictions();
+        if (restrictions.isEmpty() && Objects.equals(winner, current)) {
+            return KeyChange.NONE;
+        }
+        CopyContent content = winner != null
+                ? CopyContent.createForSetting(context, links, winner)
+                : CopyContent.createFromObject(
+                        key.type().equals(EventTypes.SEAL)
+                                ? JsonFields.createObject().put(Seals.SEALED, false)
+                                : JsonFields.createObject());
         StateWrite original = Objects.requireNonNullElseGet(winner, this::getRootWrite);
-        StoredEvent redaction = findRedaction(original.room(), original.event().getPosition());
-        CopyMark mark = current == null ? null : CopyMark.findMark(target.room, current);
-        boolean isCurrent = mark != null
-                && mark.namesEvent(original.event())
-                && (mark.isRedacted()
-                        ? links.findRedaction(original.room(), original.event().getPosition()) != null
-                        : redaction == null);
-        ObjectNode content;
-        if (key.type().equals(EventTypes.MEMBER)) {
-            content = createMemberContent(
-                    original, current == null ? Membership.NONE : current.getMembership(), isCurrent);
-        } else {
-            content = isCurrent ? null : createSettingContent(key, winner);
-        }
-        if (content == null) {
-            return null;
-        }
-        content.set(
-                CopyMark.PROPERTY,
-                CopyMark.createMark(
-                                original,
-                                current,
-                                createBasis(),
-                                userWrite == null,
-                                redaction == null ? null : redaction.getId())
-                        .json());
-        if (JsonFields.serializeValue(content).length > EventBody.MAX_CONTENT_BYTES) {
-            if (key.type().equals(EventTypes.MEMBER) || key.type().equals(EventTypes.SEAL)) {
-                content.retain("membership", Seals.SEALED, CopyMark.PROPERTY);
-            } else {
-                content.remove(CopyMark.PROPERTY);
-            }
-        }
-        return new Copy(
-                key.type(),
-                key.stateKey(),
-                content,
-                original.event().getId(),
-                findLateSender(original),
-                current != null && !isLate(original));
+        // The replacement's own resolution decides between the writes of its users.
+        boolean isNeeded = current == null
+                || !restrictions.isEmpty()
+                || ((!original.room().equals(target) || targetIndex.isCopy(current))
+                        && isOutdated(current, original, content));
+        return createKeyChange(key, current, original, content, restrictions, isNeeded);
     }
 
-    /** A removal precedes the invite that followed it, so that a user who has not accepted that invite does not stay joined. */
-    private @Nullable StateWrite selectNextWrite(CopySource source, WriteIndex.Key key) {
-        StateWrite selected = source.selectWrite(key);
-        if (selected == null
-                || selected.event().getMembership() != Membership.INVITE
-                || selected.room().getCurrentState().getMembership(key.stateKey()) != Membership.INVITE
-                || !Memberships.isPresent(target.room.getCurrentState().getMembership(key.stateKey()))) {
-            return selected;
-        }
-        StateWrite write = selected;
-        for (int count = 0;
-                count < MAX_REPEATED_INVITES
-                        && write != null
-                        && isLate(write)
-                        && !isKnown(write, target.room, target.room.getCurrentFrontier());
-                count++) {
-            if (write.isKick() || write.isUnban()) {
-                return write;
-            }
-            write = source.selectInLineage(write.event().getReplacedEvent());
-        }
-        return selected;
+    private static boolean hasAlgorithm(@Nullable StateWrite write) {
+        return write != null && Contents.parseContent(write.getBody()).has("algorithm");
     }
 
-    private ObjectNode createSettingContent(WriteIndex.Key key, @Nullable StateWrite winner) {
-        ObjectNode content =
-                winner == null ? JsonFields.createObject() : links.readContent(winner.room(), winner.event());
-        return key.type().equals(EventTypes.SEAL)
-                ? content.put(Seals.SEALED, winner != null && winner.isBanOrSeal())
-                : content;
+    /** Returns the newest event of {@code key} in the replacement that has an algorithm. */
+    private @Nullable StateWrite findEncryption(WriteIndex.Key key) {
+        return targetIndex
+                .streamEvents(key)
+                .filter(StateCopier::hasAlgorithm)
+                .findFirst()
+                .orElse(null);
     }
 
-    /** A late kick is copied even if the user is absent: the copy tells it from a kick that is concurrent with a later invite. */
-    private @Nullable ObjectNode createMemberContent(StateWrite original, Membership current, boolean isCurrent) {
-        StateEvent event = original.event();
-        boolean isAdmitted = current == Membership.JOIN || current == Membership.INVITE;
-        Membership membership = Membership.LEAVE;
+    /** An unban or a removal precedes an invite, so that a user who has not accepted that invite does not stay joined. */
+    private KeyChange findMemberChange(WriteIndex.Key key, @Nullable StateWrite current) {
+        EntryMerger merger = new EntryMerger(graph);
+        EntryMerger.Result ban = merger.mergeRegister(new CopiedRegister(CopiedRegister.Kind.BAN, key, null));
+        EntryMerger.Result presence = merger.mergeRegister(new CopiedRegister(CopiedRegister.Kind.PRESENCE, key, null));
+        StateWrite invitation = merger.mergeRegister(new CopiedRegister(CopiedRegister.Kind.INVITATION, key, null))
+                .winner();
+        List<StateWrite> restrictions = Stream.concat(
+                        ban.uncopiedRestrictions().stream(), presence.uncopiedRestrictions().stream())
+                .toList();
+        Membership shown = current == null ? Membership.NONE : current.event().getMembership();
+        boolean isAdmitted = current != null && current.admitsUser();
+        StateWrite banWinner = ban.winner();
+        StateWrite presenceWinner = presence.winner();
+        StateWrite admission = presenceWinner != null && presenceWinner.admitsUser()
+                ? new StateWrite(presenceWinner.room(), StateWrite.findAdmission(presenceWinner.event()))
+                : invitation != null && invitation.admitsUser() && shown != Membership.JOIN ? invitation : null;
+
+        Membership membership;
+        StateWrite original;
         boolean isNeeded;
-        if (original.isBanOrSeal()) {
+        if (banWinner != null && banWinner.isBanOrSeal()) {
             membership = Membership.BAN;
-            isNeeded = !isCurrent;
-        } else if (current == Membership.BAN) {
-            isNeeded = true;
-        } else if (original.admitsUser()) {
-            membership = Membership.INVITE;
-            isNeeded = !isAdmitted && !isDeclined(original);
-        } else if (StateWrite.isOwnMembership(event)) {
-            isNeeded = current == Membership.INVITE;
+            original = banWinner;
+            isNeeded = shown != Membership.BAN || !restrictions.isEmpty();
+        } else if (shown == Membership.BAN || !restrictions.isEmpty() || admission == null) {
+            membership = Membership.LEAVE;
+            original = Stream.concat(
+                            restrictions.stream(),
+                            Stream.of(shown == Membership.BAN ? banWinner : null, presenceWinner, invitation))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElseGet(this::getRootWrite);
+            isNeeded = shown == Membership.BAN || isAdmitted || !restrictions.isEmpty();
         } else {
-            isNeeded = isAdmitted || (original.isKick() && isLate(original) && !isCurrent);
+            membership = Membership.INVITE;
+            original = admission;
+            isNeeded = !isAdmitted && !isDeclined(admission);
         }
+        CopyContent content = CopyContent.createForMember(context, links, original, membership);
+        return createKeyChange(
+                key,
+                current,
+                original,
+                content,
+                restrictions,
+                isNeeded
+                        || (current != null
+                                && shown == membership
+                                && current.isCopyOf(original)
+                                && !Declines.isDeclined(context.store(), current.event())
+                                && isOutdated(current, original, content)));
+    }
+
+    /** A copy that omits less than this server would is current. So is one whose original has a redaction that the replacement refuses. */
+    private boolean isOutdated(StateWrite current, StateWrite original, CopyContent content) {
+        if (Contents.parseContent(current.getBody()).without(CopyMark.PROPERTY).equals(content.complete())) {
+            return false;
+        }
+        CopyMark mark = current.findMark();
+        if (mark == null || !mark.namesWrite(original)) {
+            return true;
+        }
+        if (links.isRedacted(original.room(), original.event())) {
+            return !mark.isRedacted() && findRedaction(original) != null;
+        }
+        return mark.getOmissionCount() == 0 || mark.getOmissionCount() > content.omissionCount();
+    }
+
+    private KeyChange createKeyChange(
+            WriteIndex.Key key,
+            @Nullable StateWrite current,
+            StateWrite original,
+            CopyContent content,
+            List<StateWrite> restrictions,
+            boolean isNeeded) {
+        CopyMark currentMark = current == null ? null : current.findMark();
+        boolean isIncomplete =
+                currentMark != null && currentMark.namesWrite(original) && currentMark.getOmissionCount() > 0;
+        StateWrite unverifiedOriginal =
+                (isNeeded || isIncomplete) && !content.unverifiedFileIds().isEmpty() ? original : null;
         if (!isNeeded) {
-            return null;
+            return new KeyChange(null, unverifiedOriginal, content.unverifiedFileIds());
         }
-        ObjectNode content = membership == event.getMembership()
-                ? links.readContent(original.room(), event).retain("reason", "is_direct")
-                : JsonFields.createObject();
-        return content.put("membership", membership.getJsonValue());
+        CopyMark mark = createMark(key, original, restrictions)
+                .setRedaction(
+                        original.room(),
+                        links.findRedaction(original.room(), original.event().getPosition()))
+                .setOmissionCount(content.omissionCount())
+                .attestCopies(
+                        new CopyTarget(graph, target)
+                                .streamUserWrites(key.type(), key.stateKey())
+                                .findAny()
+                                .isEmpty(),
+                        targetIndex.streamEvents(key).filter(targetIndex::isCopy));
+        ObjectNode marked = content.permitted().deepCopy().set(CopyMark.PROPERTY, mark.json());
+        if (JsonFields.serializeValue(marked).length > EventBody.MAX_CONTENT_BYTES) {
+            if (Set.of(EventTypes.MEMBER, EventTypes.SEAL, EventTypes.JOIN_RULES)
+                    .contains(key.type())) {
+                marked.retain("membership", Seals.SEALED, "join_rule", CopyMark.PROPERTY);
+            } else {
+                marked.remove(CopyMark.PROPERTY);
+            }
+        }
+        if (current != null && restrictions.isEmpty() && repeatsContent(current, marked, original)) {
+            return KeyChange.NONE;
+        }
+        String senderId = findLateSender(restrictions.isEmpty() ? original : restrictions.getFirst());
+        return new KeyChange(
+                new Copy(
+                        key.type(),
+                        key.stateKey(),
+                        marked,
+                        original.event().getId(),
+                        senderId,
+                        current != null && senderId == null && !isIncomplete),
+                unverifiedOriginal,
+                content.unverifiedFileIds());
     }
 
-    /** The level that an entry must have, and the write to which its copy refers. */
-    record LevelChange(LevelDocument.Entry entry, @Nullable Long level, StateWrite original) {}
+    /** The size limit can shorten a copy, which then differs from its original for good. */
+    private static boolean repeatsContent(StateWrite current, ObjectNode marked, StateWrite original) {
+        return current.isCopyOf(original)
+                && Contents.parseContent(current.getBody())
+                        .without(CopyMark.PROPERTY)
+                        .equals(marked.deepCopy().without(CopyMark.PROPERTY));
+    }
 
-    /**
-     * Returns null if {@code entry} needs no event. A late change gets one even if it changes no level: a user's later value
-     * must follow it, also for a server that was restored.
-     */
+    /** Returns null if {@code entry} needs no event. */
     @Nullable
-    LevelChange findLevelChange(LevelDocument.Entry entry, LevelDocument current) {
-        if (entry.section().equals(LevelDocument.USERS)
-                && target.room.getCurrentState().getPowerLevels().isCreator(entry.name())) {
+    LevelChange findLevelChange(LevelDocument.Entry entry) {
+        boolean isUserEntry = entry.section().equals(LevelDocument.USERS);
+        RoomState state = target.getCurrentState();
+        if (isUserEntry && state.getPowerLevels().isCreator(entry.name())) {
             return null;
         }
-        StateWrite sourceWrite = mergeSources(source -> source.selectLevel(entry));
-        StateWrite userWrite = target.findUserLevel(entry);
-        StateWrite winner = mergeWrites(sourceWrite, userWrite);
-        Long level = winner == null ? null : winner.level();
-        if (winner == null
-                && entry.section().equals(LevelDocument.USERS)
-                && sources.getFirst().room.getCurrentState().getPowerLevels().isCreator(entry.name())) {
-            level = target.findInitialLevel(entry);
+        EntryMerger.Result result = new EntryMerger(graph).mergeRegister(CopiedRegister.createForEntry(entry));
+        StateWrite winner = result.winner();
+        Long level = winner != null ? winner.level() : isUserEntry ? findCreatorLevel(entry) : null;
+        if (result.uncopiedRestrictions().isEmpty()
+                && Objects.equals(level, state.getPowerLevels().findEntryLevel(entry.section(), entry.name()))) {
+            return null;
         }
-        StateWrite original =
-                sourceWrite == null ? getRootWrite() : new StateWrite(sourceWrite.room(), sourceWrite.event());
-        return Objects.equals(level, current.findLevel(entry))
-                        && isKnown(original, target.room, target.room.getCurrentFrontier())
-                ? null
-                : new LevelChange(entry, level, original);
+        StateWrite original = result.uncopiedRestrictions().isEmpty()
+                ? (winner == null || winner.room().equals(target) ? getRootWrite() : winner)
+                : result.uncopiedRestrictions().getFirst();
+        return new LevelChange(entry, level, new StateWrite(original.room(), original.event()));
     }
 
-    LevelDocument readTargetLevels() {
-        return LevelDocument.readLevels(target.room, target.room.getCurrentFrontier());
+    /** Returns the level that an upgrade gave to the user of {@code entry} for having been a creator of the room before, or null. */
+    private @Nullable Long findCreatorLevel(LevelDocument.Entry entry) {
+        UpgradeGraph.Node node = graph.getTarget();
+        for (Room earlier = node.predecessor(); earlier != null; earlier = node.predecessor()) {
+            if (earlier.getCurrentState().getPowerLevels().isCreator(entry.name())) {
+                List<StateEvent> events = node.room().getStateGraph().listEventsOfKey(EventTypes.POWER_LEVELS, "");
+                return events.isEmpty()
+                        ? null
+                        : new StateWrite(node.room(), events.getFirst())
+                                .selectEntry(entry)
+                                .level();
+            }
+            node = graph.getNode(earlier);
+        }
+        return null;
     }
 
     /** Returns one event for those of {@code entries} that still need a change because of {@code original}, or null. */
     @Nullable
     Copy createLevelsCopy(StateWrite original, List<LevelDocument.Entry> entries) {
-        LevelDocument current = readTargetLevels();
         List<LevelChange> changes = entries.stream()
-                .map(entry -> findLevelChange(entry, current))
+                .map(this::findLevelChange)
                 .filter(Objects::nonNull)
                 .filter(change -> change.original.equals(original))
                 .toList();
         if (changes.isEmpty()) {
             return null;
         }
-        ObjectNode content = LevelDocument.readContent(target.room, target.room.getCurrentState());
+        ObjectNode content = LevelDocument.readContent(target, target.getCurrentState());
         changes.forEach(change -> LevelDocument.setEntry(content, change.entry, change.level));
         content.set(
                 CopyMark.PROPERTY,
-                CopyMark.createMark(
-                                original,
-                                target.room.getCurrentState().get(EventTypes.POWER_LEVELS, ""),
-                                createBasis(),
-                                false,
-                                null)
+                createMark(new WriteIndex.Key(EventTypes.POWER_LEVELS, ""), original, List.of())
                         .json());
+        String senderId = findLateSender(
+                original.equals(getRootWrite()) ? original : original.selectEntry(changes.getFirst().entry));
         return new Copy(
                 EventTypes.POWER_LEVELS,
                 "",
-                LevelDocument.encodeChange(target.room, content),
+                LevelDocument.encodeChange(target, content),
                 original.event().getId(),
-                findLateSender(original),
-                !isLate(original));
+                senderId,
+                senderId == null);
+    }
+
+    /** The mark names the predecessor's copy of an original in an earlier room, because users can redact either. */
+    private CopyMark createMark(WriteIndex.Key key, StateWrite original, List<StateWrite> restrictions) {
+        StateWrite named = graph.precedesRoom(original.room(), predecessor)
+                ? streamNewestCopies(graph.getIndex(predecessor), key, original)
+                        .findFirst()
+                        .orElse(original)
+                : original;
+        CopyMark mark = CopyMark.createMark(named, target.getCurrentState().get(key.type(), key.stateKey()));
+        for (WriteIndex index : graph.listIndexes()) {
+            if (!index.equals(targetIndex)) {
+                index.tips.forEach(tip -> mark.addToBasis(index.room, tip.getId()));
+            }
+        }
+        restrictions.stream()
+                .limit(CopyMark.MAX_ATTESTED_COUNT)
+                .forEach(write -> mark.addToBasis(write.room(), write.event().getId()));
+        if (streamNewestCopies(targetIndex, key, original).findAny().isPresent()) {
+            mark.protectFromEarlierRelease();
+        }
+        return mark;
+    }
+
+    private static Stream<StateWrite> streamNewestCopies(WriteIndex index, WriteIndex.Key key, StateWrite original) {
+        return index.streamMarkedEvents(key).limit(UpgradeLinks.MAX_LINK_COUNT).filter(copy -> copy.isCopyOf(original));
     }
 
     /** Returns a redaction of {@code copy} if only its original is redacted. */
     @Nullable
     Copy createRedaction(StateEvent copy) {
-        CopyMark mark = CopyMark.findMark(target.room, copy);
-        EventId originalId = mark == null ? null : mark.findEventId();
-        if (originalId == null || links.findRedaction(target.room, copy.getPosition()) != null) {
+        CopyMark mark = CopyMark.findMark(target, copy);
+        if (mark == null || links.isRedacted(target, copy)) {
             return null;
         }
-        for (WriteIndex index : listIndexes()) {
-            int position = index.room.findPosition(originalId);
-            StoredEvent redaction = position < 0 ? null : findRedaction(index.room, position);
-            if (redaction != null) {
-                return new Copy(
+        return Stream.of(mark.findEventId(), mark.findOriginId())
+                .map(graph::findWrite)
+                .filter(Objects::nonNull)
+                .map(this::findRedaction)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(redaction -> new Copy(
                         EventTypes.REDACTION,
                         null,
                         JsonFields.createObject().put("redacts", copy.getId().toString()),
                         redaction.getId(),
                         redaction.getSender(),
-                        false);
-            }
-        }
-        return null;
+                        false))
+                .orElse(null);
     }
 
-    /** Returns the redaction of the event at {@code position}, if its sender could redact that event in the replacement. */
-    private @Nullable StoredEvent findRedaction(Room room, int position) {
-        StoredEvent redaction = links.findRedaction(room, position);
-        RoomState state = target.room.getCurrentState();
+    /** Returns the redaction of {@code original}, if its sender could redact that event in the replacement. */
+    private @Nullable StoredEvent findRedaction(StateWrite original) {
+        StoredEvent redaction =
+                links.findRedaction(original.room(), original.event().getPosition());
+        RoomState state = target.getCurrentState();
         return redaction != null
                         && Memberships.isPresent(state.getMembership(redaction.getSender()))
-                        && (redaction.getSender().equals(room.getEvent(position).getSender())
+                        && (redaction.getSender().equals(original.event().getSender())
                                 || state.getPowerLevels().permitsRedaction(redaction.getSender()))
                 ? redaction
                 : null;
     }
 
-    private @Nullable StateWrite mergeSources(Function<CopySource, @Nullable StateWrite> selector) {
-        StateWrite winner = null;
-        for (WriteIndex index : sources) {
-            winner = mergeWrites(winner, selector.apply(new CopySource(links, index, target, relatedRooms)));
-        }
-        return winner;
-    }
-
-    /** The write that knew the other wins. Of concurrent ones the more restrictive wins, and otherwise that of the newer room. */
-    private @Nullable StateWrite mergeWrites(@Nullable StateWrite older, @Nullable StateWrite newer) {
-        if (older == null || newer == null) {
-            return older == null ? newer : older;
-        }
-        if (isKnown(older, newer.room(), newer.event().getFrontierAfter())) {
-            return newer;
-        }
-        boolean isRestriction = older.entry() != null
-                ? older.getPermissiveness() < newer.getPermissiveness()
-                : (older.isBanOrSeal() || (older.isKick() && newer.admitsUser()));
-        // Nothing is copied from the replacement, so a mark that claims such an original is forged.
-        return isRestriction
-                        || (!newer.room().equals(target.room)
-                                && isKnown(newer, older.room(), older.event().getFrontierAfter()))
-                ? older
-                : newer;
-    }
-
-    /** Returns whether {@code frontier} of {@code room} follows {@code write} or a copy of it. An erased event can be a copy of any. */
-    private boolean isKnown(StateWrite write, Room room, int frontier) {
-        if (room.equals(write.room()) && write.isIncludedIn(frontier)) {
-            return true;
-        }
-        EventId originId = write.getOriginId();
-        if (CopyTarget.streamWritesOfKey(room, write.event())
-                .anyMatch(listed -> listed.isIncludedIn(frontier)
-                        && listed.event().getMembership() == write.event().getMembership()
-                        && (listed.getOriginId().equals(originId)
-                                || (!room.equals(write.room())
-                                        && write.isBanOrSeal()
-                                        && listed.getBody().erasure() != null)))) {
-            return true;
-        }
-        return sources.stream()
-                .filter(source -> UpgradeLinks.isPredecessor(source.room, room))
-                .anyMatch(source -> isKnown(write, source.room, links.getSnapshotFrontier(source.room, room)));
-    }
-
     private boolean isDeclined(StateWrite invite) {
-        return Declines.isDeclined(store, invite.event())
+        return Declines.isDeclined(context.store(), invite.event())
                 && invite.room().getCurrentState().getMembership(invite.event().getStateKey()) != Membership.JOIN;
     }
 
     private @Nullable String findLateSender(StateWrite write) {
-        return isLate(write) ? write.event().getSender() : null;
-    }
-
-    private boolean isLate(StateWrite write) {
-        return sources.stream()
-                .anyMatch(source -> source.room.equals(write.room()) && !write.isIncludedIn(source.snapshotFrontier));
+        return write.room().equals(target) || new CopyTarget(graph, target).inheritsWrite(write)
+                ? null
+                : write.event().getSender();
     }
 
     /** The predecessor's create event is the original of an absent value. */
     private StateWrite getRootWrite() {
-        Room room = sources.getFirst().room;
-        return new StateWrite(room, room.getStateGraph().getEvent(0));
-    }
-
-    private ObjectNode createBasis() {
-        ObjectNode basis = JsonFields.createObject();
-        sources.forEach(source -> source.tips.forEach(
-                tip -> basis.withArrayProperty(source.room.getId().toString())
-                        .add(tip.getId().toString())));
-        return basis;
+        return new StateWrite(predecessor, predecessor.getStateGraph().getEvent(0));
     }
 }

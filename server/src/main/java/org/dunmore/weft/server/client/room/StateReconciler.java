@@ -3,7 +3,6 @@ package org.dunmore.weft.server.client.room;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,18 +10,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.Identifiers;
-import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.UnauthorizedException;
 import org.dunmore.weft.core.state.StateEvent;
-import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.ClientErrors;
 import org.dunmore.weft.server.client.common.SlicedLoop;
@@ -37,11 +34,17 @@ final class StateReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(StateReconciler.class);
     private static final int INDEX_BATCH_SIZE = 16;
 
+    /** An unban, a kick and an invite. */
+    private static final int MAX_COPIES_PER_KEY = 3;
+
     private final RoomUpgrades.Services services;
     private final ServerContext context;
     private final UpgradeLinks links;
-    private final Map<RoomId, WriteIndex> indexes = new HashMap<>();
     private final Set<EventId> refusedIds = new HashSet<>();
+    private @Nullable UpgradeGraph cachedGraph;
+
+    /** Whether the last run has omitted a file whose citation is not verified yet. */
+    private boolean awaitsFiles;
 
     /** How many of the redactable copies were compared with their originals since the last change of a replaced room. */
     private int checkedCopyCount;
@@ -61,49 +64,48 @@ final class StateReconciler {
         return run.updateIndexes().thenCompose(_ -> run.reconcileKeys(run.copier.listSnapshotKeys()));
     }
 
-    CompletableFuture<Void> reconcileChanges(Room target, List<String> upgraderIds) {
+    boolean awaitsFiles() {
+        return awaitsFiles;
+    }
+
+    /** {@code upgraderIds} are the senders of the tombstones of {@code room}, and {@code upgraderId} that of the one for {@code target}. */
+    CompletableFuture<Void> reconcileChanges(Room room, Room target, List<String> upgraderIds, String upgraderId) {
         Run run = new Run(target, upgraderIds);
+        awaitsFiles = false;
         return run.updateIndexes()
                 .thenCompose(_ -> run.reconcileKeys(run.copier.listChangedKeys()))
                 .thenCompose(_ -> run.reconcileLevels())
-                .thenCompose(_ -> run.reconcileRedactions());
+                .thenCompose(_ -> run.reconcileRedactions())
+                .thenCompose(_ -> run.reconcileBackwardBans(room, upgraderId));
     }
 
-    private WriteIndex getIndex(Room room, int snapshotFrontier) {
-        return indexes.compute(
-                room.getId(),
-                (_, index) -> index != null && index.room.equals(room) && index.snapshotFrontier == snapshotFrontier
-                        ? index
-                        : new WriteIndex(room, snapshotFrontier));
+    private UpgradeGraph getGraph(Room target) {
+        List<UpgradeGraph.Node> nodes = UpgradeGraph.listNodes(links, target);
+        if (cachedGraph == null || !cachedGraph.nodes.equals(nodes)) {
+            cachedGraph = new UpgradeGraph(links, nodes);
+            checkedCopyCount = 0;
+        }
+        return cachedGraph;
     }
 
     private final class Run {
         private final Room target;
         private final List<String> upgraderIds;
+        private final UpgradeGraph graph;
         private final StateCopier copier;
         private @Nullable List<String> highestMemberIds;
 
         Run(Room target, List<String> upgraderIds) {
             this.target = target;
             this.upgraderIds = upgraderIds;
-            List<WriteIndex> sources = links.listSources(target).stream()
-                    .map(source -> getIndex(
-                            source,
-                            UpgradeLinks.isPredecessor(source, target)
-                                    ? links.getSnapshotFrontier(source, target)
-                                    : StateGraph.EMPTY_FRONTIER))
-                    .toList();
-            copier = new StateCopier(
-                    context.store(),
-                    links,
-                    sources,
-                    new CopyTarget(context.rooms(), getIndex(target, WriteIndex.NOT_A_SOURCE)));
+            graph = getGraph(target);
+            copier = new StateCopier(context, links, graph);
         }
 
         CompletableFuture<Void> updateIndexes() {
             return SlicedLoop.runSteps(
                     context,
-                    copier.listIndexes(),
+                    graph.listIndexes(),
                     index -> SlicedLoop.runSteps(
                             context,
                             Collections.nCopies(index.getUnreadCount() / INDEX_BATCH_SIZE + 1, INDEX_BATCH_SIZE),
@@ -114,64 +116,127 @@ final class StateReconciler {
         }
 
         CompletableFuture<Void> reconcileKeys(Iterable<WriteIndex.Key> keys) {
-            return runSteps(keys, key -> {
-                boolean wasBanned = key.type().equals(EventTypes.MEMBER)
-                        && target.getCurrentState().getMembership(key.stateKey()) == Membership.BAN;
-                // An unban precedes the invite of a user who has returned.
-                if (authorCopy(copier.createCopy(key)) && wasBanned) {
-                    var _ = authorCopy(copier.createCopy(key));
+            return runSteps(target, keys, this::reconcileKey);
+        }
+
+        private void reconcileKey(WriteIndex.Key key) {
+            for (int count = 0; count < MAX_COPIES_PER_KEY; count++) {
+                StateCopier.KeyChange change = copier.findKeyChange(key);
+                verifyFiles(change);
+                StateCopier.Copy copy = change.copy();
+                if (copy == null
+                        || !authorCopy(copy)
+                        || !copy.content().path("membership").stringValue("").equals("leave")) {
+                    return;
                 }
-            });
+                updateIndexesNow();
+            }
+        }
+
+        /** Only the servers that would complete the copy fetch its files. */
+        private void verifyFiles(StateCopier.KeyChange change) {
+            StateWrite original = change.unverifiedOriginal();
+            if (original != null) {
+                Stream.concat(Stream.of(original.event().getSender()), upgraderIds.stream())
+                        .filter(userId -> isLocalMember(target, userId))
+                        .findFirst()
+                        .ifPresent(userId -> {
+                            awaitsFiles = true;
+                            context.gateway()
+                                    .fetchCitedFiles(
+                                            original.room(),
+                                            original.event().getPosition(),
+                                            change.unverifiedFileIds(),
+                                            userId);
+                        });
+            }
         }
 
         CompletableFuture<Void> reconcileLevels() {
-            LevelDocument current = copier.readTargetLevels();
             Map<StateWrite, List<LevelDocument.Entry>> entriesByOriginal = new LinkedHashMap<>();
-            return runSteps(copier.listChangedEntries(), entry -> {
-                        StateCopier.LevelChange change = copier.findLevelChange(entry, current);
+            return runSteps(target, copier.listChangedEntries(), entry -> {
+                        StateCopier.LevelChange change = copier.findLevelChange(entry);
                         if (change != null) {
                             entriesByOriginal
                                     .computeIfAbsent(change.original(), _ -> new ArrayList<>())
                                     .add(entry);
                         }
                     })
-                    .thenCompose(_ -> runSteps(entriesByOriginal.entrySet(), group -> {
+                    .thenCompose(_ -> runSteps(target, entriesByOriginal.entrySet(), group -> {
                         var _ = authorCopy(copier.createLevelsCopy(group.getKey(), group.getValue()));
                     }));
         }
 
         CompletableFuture<Void> reconcileRedactions() {
-            List<StateEvent> copies = copier.listRedactableCopies();
+            List<StateEvent> copies = graph.getIndex(target).redactableCopies;
             return runSteps(
-                    IntStream.range(checkedCopyCount, copies.size()).boxed().toList(), index -> {
-                        var _ = authorCopy(copier.createRedaction(copies.get(index)));
+                    target,
+                    IntStream.range(checkedCopyCount, copies.size()).boxed().toList(),
+                    index -> {
+                        StateEvent copy = copies.get(index);
+                        StateCopier.Copy redaction = copier.createRedaction(copy);
+                        if (redaction != null) {
+                            reconcileKey(new WriteIndex.Key(copy));
+                            var _ = authorCopy(redaction, userId -> mayRedact(userId, copy));
+                        }
                         if (checkedCopyCount == index) {
                             checkedCopyCount++;
                         }
                     });
         }
 
-        private <T> CompletableFuture<Void> runSteps(Iterable<T> elements, Consumer<T> step) {
+        /** The authorization rules accept any member's redaction, but only these take effect. */
+        private boolean mayRedact(String userId, StateEvent event) {
+            return isLocal(event.getSender())
+                    || target.getCurrentState().getPowerLevels().permitsRedaction(userId);
+        }
+
+        /** Only the target's own upgrader lends it authority: another one's would raise the rights of a rival upgrader. */
+        CompletableFuture<Void> reconcileBackwardBans(Room room, String upgraderId) {
+            if (!room.getServers().isJoined(context.serverName())) {
+                return CompletableFuture.completedFuture(null);
+            }
+            BackwardBans bans = new BackwardBans(room, graph.getIndex(target));
+            return runSteps(room, bans.listUserIds(), userId -> {
+                for (int count = 0; count < MAX_COPIES_PER_KEY; count++) {
+                    StateCopier.Copy copy = bans.createCopy(userId);
+                    if (copy == null
+                            || Stream.of(copy.senderId(), upgraderId)
+                                    .noneMatch(authorId -> authorId != null && tryAuthor(room, copy, authorId))) {
+                        return;
+                    }
+                }
+            });
+        }
+
+        /** Runs each step when this server may author events in {@code room}. */
+        private <T> CompletableFuture<Void> runSteps(Room room, Iterable<T> elements, Consumer<T> step) {
             return SlicedLoop.runSteps(
                     context,
                     elements,
-                    element -> services.rooms().prepareRoom(target.getId()).thenRun(() -> {
-                        copier.listIndexes().forEach(index -> index.readEvents(Integer.MAX_VALUE));
+                    element -> services.rooms().prepareRoom(room.getId()).thenRun(() -> {
+                        updateIndexesNow();
                         step.accept(element);
                     }));
         }
 
-        /** Both the sender's server and the upgrader's write a copy, because either may be gone. Any server may undo one. */
+        private void updateIndexesNow() {
+            graph.listIndexes().forEach(index -> index.readEvents(Integer.MAX_VALUE));
+        }
+
         private boolean authorCopy(StateCopier.@Nullable Copy copy) {
-            if (copy == null) {
-                return false;
-            }
+            return copy != null && authorCopy(copy, _ -> true);
+        }
+
+        /** Both the sender's server and the upgrader's write a copy, because either may be gone. Any server may undo one. */
+        private boolean authorCopy(StateCopier.Copy copy, Predicate<String> authorFilter) {
             List<String> senderIds = copy.senderId() == null ? List.of() : List.of(copy.senderId());
+            Predicate<String> attempt = authorFilter.and(userId -> tryAuthor(target, copy, userId));
             return Stream.concat(senderIds.stream(), upgraderIds.stream())
                             .distinct()
-                            .anyMatch(userId -> tryAuthor(copy, userId))
+                            .anyMatch(attempt)
                     || ((copy.isReversal() || senderIds.stream().anyMatch(this::isLocal))
-                            && listHighestMember().stream().anyMatch(userId -> tryAuthor(copy, userId)));
+                            && listHighestMember().stream().anyMatch(attempt));
         }
 
         /** Omits users of the default level, so that not every server of the room repeats an invite. */
@@ -179,7 +244,7 @@ final class StateReconciler {
             if (highestMemberIds == null) {
                 PowerLevels levels = target.getCurrentState().getPowerLevels();
                 highestMemberIds = levels.listUsersAbove(levels.getDefaultUserLevel()).stream()
-                        .filter(userId -> isLocal(userId) && RoomAccess.isJoined(target, userId))
+                        .filter(userId -> isLocalMember(target, userId))
                         .max(Comparator.comparingLong((String userId) -> levels.getUserLevel(userId)))
                         .stream()
                         .toList();
@@ -191,20 +256,22 @@ final class StateReconciler {
             return Identifiers.isUserOfServer(userId, context.serverName());
         }
 
-        private boolean tryAuthor(StateCopier.Copy copy, String authorId) {
-            if (!isLocal(authorId)
-                    || !RoomAccess.isJoined(target, authorId)
+        private boolean isLocalMember(Room room, String userId) {
+            return isLocal(userId) && RoomAccess.isJoined(room, userId);
+        }
+
+        private boolean tryAuthor(Room room, StateCopier.Copy copy, String authorId) {
+            if (!isLocalMember(room, authorId)
                     || (copy.type().equals(EventTypes.MEMBER) && authorId.equals(copy.stateKey()))) {
                 return false;
             }
             ClientErrors.requireStorage(context);
             try {
-                services.rooms().authorEvent(target, authorId, copy.type(), copy.stateKey(), copy.content());
+                services.rooms().authorEvent(room, authorId, copy.type(), copy.stateKey(), copy.content());
                 return true;
             } catch (UnauthorizedException | MatrixException e) {
                 if (refusedIds.add(copy.originalId())) {
-                    LOG.warn(
-                            "{} cannot copy {} to {}: {}", authorId, copy.originalId(), target.getId(), e.getMessage());
+                    LOG.warn("{} cannot copy {} to {}: {}", authorId, copy.originalId(), room.getId(), e.getMessage());
                 }
                 return false;
             }

@@ -43,9 +43,36 @@ record StateWrite(
         return room.getEvent(event.getPosition()).getBody();
     }
 
+    boolean isErased() {
+        return room.getEvent(event.getPosition()).getErasure() != null;
+    }
+
     boolean isCopyOf(StateWrite original) {
         CopyMark mark = findMark();
-        return mark != null && mark.namesEvent(original.event);
+        return mark != null && mark.namesWrite(original);
+    }
+
+    /** Returns the level that {@code selected} has after this power levels event. */
+    StateWrite selectEntry(LevelDocument.Entry selected) {
+        return selected.equals(entry)
+                ? this
+                : new StateWrite(
+                        room,
+                        event,
+                        selected,
+                        room.getState(event.getFrontierAfter())
+                                .getPowerLevels()
+                                .findEntryLevel(selected.section(), selected.name()));
+    }
+
+    long getSenderLevel() {
+        return room.getState(event.getFrontierBefore()).getPowerLevels().getUserLevel(event.getSender());
+    }
+
+    /** Returns whether the event of this key at {@code frontier} is this one, or has replaced it. */
+    boolean isInLineageOf(int frontier) {
+        StateEvent newest = room.getStateGraph().getStateEvent(frontier, event.getType(), event.getStateKey());
+        return newest != null && newest.hasInLineage(event);
     }
 
     boolean isIncludedIn(int frontier) {
@@ -67,6 +94,13 @@ record StateWrite(
         return event.getMembership() == Membership.LEAVE
                 && replaced != null
                 && replaced.getMembership() == Membership.BAN;
+    }
+
+    boolean isProfileChange() {
+        StateEvent replaced = event.getReplacedEvent();
+        return event.getMembership() == Membership.JOIN
+                && replaced != null
+                && replaced.getMembership() == Membership.JOIN;
     }
 
     boolean admitsUser() {

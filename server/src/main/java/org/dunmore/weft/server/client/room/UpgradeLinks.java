@@ -1,14 +1,20 @@
 package org.dunmore.weft.server.client.room;
 
+import static org.dunmore.weft.core.view.RoomMoves.findPredecessorId;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.codec.MalformedDataException;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -16,9 +22,13 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
+import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
 import org.dunmore.weft.server.http.MatrixException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,14 +46,36 @@ final class UpgradeLinks {
     /** The most rooms that are followed in a chain of upgrades, and the most tombstones that are read in one room. */
     static final int MAX_LINK_COUNT = 32;
 
+    private static final int MAX_CACHED_SUBSTITUTES = 4096;
+
     private final RoomRegistry rooms;
     private final Function<Room, RoomView> views;
 
+    /** The {@code replacement_room} of each tombstone that this server has followed, by the IDs of its room and its event. */
+    private final JsonTable followedLinks;
+
+    /** The results of {@link #findEntitledSubstitute} that skip an event, as indexes of state events, or -1. */
+    private final Map<SubstituteKey, Integer> entitledSubstituteIndexes = new HashMap<>();
+
+    private record SubstituteKey(int roomNumber, EventId eventId) {}
+
     record Tombstone(StateEvent event, RoomId successorId) {}
 
-    UpgradeLinks(RoomRegistry rooms, Function<Room, RoomView> views) {
-        this.rooms = rooms;
+    UpgradeLinks(ServerContext context, Function<Room, RoomView> views) {
+        rooms = context.rooms();
+        followedLinks = new JsonTable(context.store(), Table.UPGRADE_LINKS);
         this.views = views;
+    }
+
+    RoomView getView(Room room) {
+        return views.apply(room);
+    }
+
+    /** Like {@link #findRedaction}, but reads no content of an event that no redaction names. */
+    boolean isRedacted(Room room, StateEvent event) {
+        StoredEvent stored = room.getEvent(event.getPosition());
+        return stored.getErasure() != null
+                || (views.apply(room).isRedactionTarget(stored) && findRedaction(room, event.getPosition()) != null);
     }
 
     /** Returns the content of {@code event} as clients see it. */
@@ -69,21 +101,76 @@ final class UpgradeLinks {
     private @Nullable Tombstone findTombstone(Room room, int frontier) {
         StateEvent event = room.getStateGraph().getStateEvent(frontier, TOMBSTONE_TYPE, "");
         return parseTombstone(
-                room, event != null ? event : room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, ""));
+                room,
+                event != null
+                        ? event
+                        : findEntitledSubstitute(
+                                room, room.getStateGraph().getStateEvent(frontier, SUBSTITUTE_TYPE, "")));
     }
 
+    /** Returns the newest event in the lineage of {@code newest} whose sender could upgrade. Any moderator can send the type. */
+    private @Nullable StateEvent findEntitledSubstitute(Room room, @Nullable StateEvent newest) {
+        StateEvent event = newest;
+        while (event != null && !wasEntitled(room, event)) {
+            Integer index = entitledSubstituteIndexes.get(new SubstituteKey(room.getNumber(), event.getId()));
+            if (index != null) {
+                event = index < 0 ? null : room.getStateGraph().getEvent(index);
+                break;
+            }
+            event = event.getReplacedEvent();
+        }
+        if (newest != null && !newest.equals(event)) {
+            if (entitledSubstituteIndexes.size() >= MAX_CACHED_SUBSTITUTES) {
+                entitledSubstituteIndexes.clear();
+            }
+            entitledSubstituteIndexes.put(
+                    new SubstituteKey(room.getNumber(), newest.getId()), event == null ? -1 : event.getIndex());
+        }
+        return event;
+    }
+
+    private static boolean wasEntitled(Room room, StateEvent tombstone) {
+        return mayUpgrade(room.getState(tombstone.getFrontierBefore()), tombstone.getSender());
+    }
+
+    /** A redaction ends the link only if its sender may upgrade. After an erasure, the link is the one that this server has stored. */
     private @Nullable Tombstone parseTombstone(Room room, @Nullable StateEvent event) {
         if (event == null || (event.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, event))) {
             return null;
         }
-        RoomId successorId =
-                parseRoomId(readContent(room, event).path(REPLACEMENT_ROOM).stringValue(""));
+        StoredEvent redaction = findRedaction(room, event.getPosition());
+        if (redaction != null
+                && redaction.getPosition() != event.getPosition()
+                && mayUpgrade(room.getState(redaction.getFrontierBefore()), redaction.getSender())) {
+            return null;
+        }
+        StoredEvent stored = room.getEvent(event.getPosition());
+        ObjectNode content = stored.getErasure() == null
+                ? Contents.parseContent(stored.getBody())
+                : followedLinks.find(room.getId().toString(), event.getId().toString());
+        RoomId successorId = content == null
+                ? null
+                : parseRoomId(content.path(REPLACEMENT_ROOM).stringValue(""));
         return successorId == null ? null : new Tombstone(event, successorId);
+    }
+
+    /** Stores the links of the tombstones of {@code room}, which an erasure would remove. */
+    void storeLinks(Room room) {
+        Stream.concat(listTombstones(room).stream(), Stream.ofNullable(findTombstone(room, room.getCurrentFrontier())))
+                .forEach(tombstone -> {
+                    String[] key = {
+                        room.getId().toString(), tombstone.event.getId().toString()
+                    };
+                    if (!followedLinks.contains(key)) {
+                        followedLinks.put(
+                                JsonFields.createObject().put(REPLACEMENT_ROOM, tombstone.successorId.toString()), key);
+                    }
+                });
     }
 
     /** A fork can claim a time at which the creators were absent, so each one who is joined must have returned after {@code event}. */
     private static boolean isValidSubstitute(Room room, StateEvent event) {
-        return mayUpgrade(room.getState(event.getFrontierBefore()), event.getSender())
+        return wasEntitled(room, event)
                 && streamEntitledJoins(room.getCurrentState())
                         .allMatch(join -> room.getStateGraph()
                                 .includesEvent(
@@ -95,7 +182,7 @@ final class UpgradeLinks {
     /** Returns whether a merge has ended the effect of {@code tombstone}, as opposed to a user who replaced or redacted it. */
     static boolean isCanceledTombstone(Room room, StateEvent tombstone) {
         StateEvent current = room.getCurrentState().get(tombstone.getType(), "");
-        return mayUpgrade(room.getState(tombstone.getFrontierBefore()), tombstone.getSender())
+        return wasEntitled(room, tombstone)
                 && (current == null
                         || !current.hasInLineage(tombstone)
                         || (tombstone.getType().equals(SUBSTITUTE_TYPE) && !isValidSubstitute(room, tombstone)));
@@ -107,21 +194,35 @@ final class UpgradeLinks {
     }
 
     /**
-     * Returns the current tombstone, and the others whose senders have the right to upgrade, without those of a room that was already
-     * replaced. It is empty if the room is not replaced.
+     * Returns the tombstones of the upgrades that are in force, which are several only if they are concurrent. It omits the canceled and the
+     * withdrawn ones, and those of a room that was already replaced. It is empty if the room is not replaced.
      */
     List<Tombstone> listTombstones(Room room) {
         Tombstone current = findTombstone(room, room.getCurrentFrontier());
         if (current == null) {
             return List.of();
         }
+        WriteValidity validity = new WriteValidity(views.apply(room));
         List<StateEvent> events = room.getStateGraph().listEventsOfKey(current.event.getType(), "");
-        return events.subList(Math.max(0, events.size() - MAX_LINK_COUNT), events.size()).stream()
-                .filter(event -> !followsUpgrade(room, event)
-                        && (event.equals(current.event) || mayUpgrade(room, event.getSender())))
+        // A moderator can add any number of substitutes, so the range is centered on the current tombstone.
+        int endIndex = Collections.binarySearch(events, current.event, Comparator.comparingInt(StateEvent::getIndex));
+        List<StateEvent> decisions = events
+                .subList(Math.max(0, endIndex - MAX_LINK_COUNT), Math.min(events.size(), endIndex + MAX_LINK_COUNT))
+                .stream()
+                .filter(event -> (event.getType().equals(TOMBSTONE_TYPE) || wasEntitled(room, event))
+                        && validity.isValid(event)
+                        && (!followsUpgrade(room, event) || isWithdrawal(room, event)))
+                .toList();
+        return decisions.stream()
+                .filter(event -> decisions.stream()
+                        .noneMatch(other -> room.getStateGraph().includesEvent(other.getFrontierBefore(), event)))
                 .map(event -> parseTombstone(room, event))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private boolean isWithdrawal(Room room, StateEvent tombstone) {
+        return !isRedacted(room, tombstone) && parseTombstone(room, tombstone) == null;
     }
 
     static boolean mayUpgrade(Room room, String userId) {
@@ -164,18 +265,29 @@ final class UpgradeLinks {
     }
 
     /** The room of a concurrent upgrade can name {@code successor} before the tombstone of their predecessor has arrived. */
-    private static MatrixException createMissingTombstoneError(Room successor) {
+    static MatrixException createMissingTombstoneError(Room successor) {
         return MatrixException.createNotFoundError(
                 "the predecessor of " + successor.getId() + " has no tombstone for it");
     }
 
-    /** Returns the predecessor of {@code target}, then the rooms of concurrent upgrades that it replaces, in the same order on each server. */
+    /** Returns the room from which {@code room} was created, if this server holds it and its tombstone confirms that. */
+    @Nullable
+    Room findPredecessor(Room room) {
+        RoomId predecessorId = findPredecessorId(room);
+        Room predecessor = predecessorId == null ? null : rooms.findRoom(predecessorId);
+        return predecessor != null && listSuccessors(predecessor).contains(room) ? predecessor : null;
+    }
+
+    /**
+     * Returns the predecessor of {@code target}, then the rooms of concurrent upgrades that it replaces, in the same order on each server.
+     * It is empty without a {@linkplain #findPredecessor predecessor}.
+     */
     List<Room> listSources(Room target) {
-        List<Room> chain = listConfirmedChain(target);
-        if (chain.size() < 2) {
-            throw createMissingTombstoneError(target);
+        Room predecessor = findPredecessor(target);
+        if (predecessor == null) {
+            return List.of();
         }
-        return listReachableRooms(chain.get(1)).stream()
+        return listReachableRooms(predecessor).stream()
                 .filter(room -> listSuccessors(room).contains(target))
                 .flatMap(room -> listReplacedRooms(room, target).stream())
                 .filter(room -> !room.equals(target))
@@ -280,13 +392,6 @@ final class UpgradeLinks {
 
     static boolean isPredecessor(Room room, Room successor) {
         return room.getId().equals(findPredecessorId(successor));
-    }
-
-    private static @Nullable RoomId findPredecessorId(Room room) {
-        return parseRoomId(Contents.parseContent(room.getEvent(0).getBody())
-                .path("predecessor")
-                .path("room_id")
-                .stringValue(""));
     }
 
     static @Nullable RoomId parseRoomId(String text) {

@@ -1,60 +1,80 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.state.StateGraph;
 import org.dunmore.weft.core.view.Contents;
+import org.dunmore.weft.core.view.RetentionPolicies;
 import org.dunmore.weft.server.client.levels.LevelDocument;
 import org.jspecify.annotations.Nullable;
 
-/** What an upgrade needs of a room's state events. Each event is read once. */
+/**
+ * The users' writes in one room of an upgrade, as opposed to copies. Each state event is read once. The index keeps a few bits for
+ * it, and the names of the keys and entries that may need a copy.
+ */
 final class WriteIndex {
-    /** The {@code snapshotFrontier} of a room that is not copied from. */
-    static final int NOT_A_SOURCE = -1;
-
     private static final int MAX_TIP_COUNT = 16;
+
+    /** Pins name events that the replacement lacks. */
     private static final Set<String> EXCLUDED_TYPES = Set.of(
             EventTypes.CREATE,
             EventTypes.POWER_LEVELS,
             EventTypes.THIRD_PARTY_INVITE,
             EventTypes.REDACTION,
+            "m.room.pinned_events",
             UpgradeLinks.TOMBSTONE_TYPE,
             UpgradeLinks.SUBSTITUTE_TYPE);
 
     final Room room;
 
-    /** The state from which the replacement was created. It is empty for the room of a concurrent upgrade. */
-    final int snapshotFrontier;
-
-    /** The keys and entries with a write, valid or not, that the snapshot lacks. In a replacement, those that a copy has overwritten. */
+    /** The keys and entries with a write, valid or not, that a snapshot lacks. In the target, those whose copy may be outdated. */
     final Set<Key> lateKeys = new LinkedHashSet<>();
 
     final Set<LevelDocument.Entry> lateEntries = new LinkedHashSet<>();
 
-    /** The copies that a redaction would change. */
+    /** The target's copies that a redaction would change. */
     final List<StateEvent> redactableCopies;
 
     /** The newest state events that no other follows. */
     final List<StateEvent> tips = new ArrayList<>();
 
-    private final Map<LevelDocument.Entry, List<StateWrite>> writesByEntry = new HashMap<>();
+    private final UpgradeLinks links;
+    private final UpgradeGraph.Node node;
+    private final Function<RoomId, @Nullable Room> roomFinder;
+
+    // The bits of these sets are the indexes of state events.
+    private final BitSet markedEvents = new BitSet();
+    private final BitSet revisableEvents = new BitSet();
+    private final BitSet postUpgradeEvents = new BitSet();
+    private final BitSet excludedEvents = new BitSet();
+
     private int eventCount;
 
-    record Key(String type, String stateKey) {}
+    record Key(String type, String stateKey) {
+        Key(StateEvent event) {
+            this(event.getType(), event.getStateKey());
+        }
+    }
 
-    WriteIndex(Room room, int snapshotFrontier) {
-        this.room = room;
-        this.snapshotFrontier = snapshotFrontier;
+    /** {@code roomFinder} finds only the rooms of the upgrade. */
+    WriteIndex(UpgradeLinks links, UpgradeGraph.Node node, Function<RoomId, @Nullable Room> roomFinder) {
+        this.links = links;
+        this.node = node;
+        this.roomFinder = roomFinder;
+        room = node.room();
         redactableCopies = room.getStateGraph().createEventList();
     }
 
@@ -68,112 +88,188 @@ final class WriteIndex {
 
     void readEvents(int maxCount) {
         for (int count = Math.min(maxCount, getUnreadCount()); count > 0; count--) {
-            addEvent(room.getStateGraph().getEvent(eventCount));
+            StateEvent event = room.getStateGraph().getEvent(eventCount);
+            CopyMark mark = CopyMark.findMark(room, event);
+            markedEvents.set(eventCount, mark != null);
+            if (node.successor() != null) {
+                addSourceEvent(new StateWrite(room, event), mark);
+            } else if (mark != null) {
+                addTargetCopy(new StateWrite(room, event), mark);
+            }
+            tips.removeIf(tip -> room.getStateGraph().includesEvent(event.getFrontierBefore(), tip));
+            tips.add(event);
+            if (tips.size() > MAX_TIP_COUNT) {
+                tips.removeFirst();
+            }
             eventCount++;
         }
     }
 
-    private void addEvent(StateEvent event) {
-        StateWrite write = new StateWrite(room, event);
-        boolean isLate = snapshotFrontier == NOT_A_SOURCE
-                ? (event.getReplacedEvent() != null && write.findMark() != null)
-                : !write.isIncludedIn(snapshotFrontier);
-        if (event.getType().equals(EventTypes.POWER_LEVELS)
-                && event.getStateKey().isEmpty()) {
-            LevelDocument after = LevelDocument.readLevels(room, event.getFrontierAfter());
-            for (LevelDocument.Entry entry :
-                    LevelDocument.readLevels(room, event.getFrontierBefore()).listDifferences(after)) {
-                writesByEntry
-                        .computeIfAbsent(entry, _ -> new ArrayList<>())
-                        .add(new StateWrite(room, event, entry, after.findLevel(entry)));
-                if (isLate) {
-                    lateEntries.add(entry);
-                }
-            }
-        } else if (isLate && isCopiedByKey(event)) {
-            lateKeys.add(new Key(event.getType(), event.getStateKey()));
+    private void addSourceEvent(StateWrite write, @Nullable CopyMark mark) {
+        StateEvent event = write.event();
+        // Such a seal voids only the forks of the old room that evade that event. Its copy would void everything.
+        excludedEvents.set(
+                event.getIndex(),
+                (mark != null && mark.isBackward())
+                        || (event.getType().equals(EventTypes.SEAL)
+                                && Contents.parseContent(write.getBody()).has("ignored_event")));
+        if (node.snapshotFrontiers().stream().allMatch(write::isIncludedIn)) {
+            return;
         }
-        if (snapshotFrontier == NOT_A_SOURCE
-                && isCopiedByKey(event)
-                && write.findMark() != null
-                && !Contents.parseContent(write.getBody())
+        postUpgradeEvents.set(
+                event.getIndex(),
+                mark == null && !write.isIncludedIn(node.getSnapshotFrontier()) && links.followsUpgrade(room, event));
+        if (isCopiedByKey(event) && concernsSuccessor(write)) {
+            lateKeys.add(new Key(event));
+        }
+        listChangedEntries(event).stream()
+                .filter(entry -> concernsSuccessor(new StateWrite(room, event, entry, null)))
+                .forEach(lateEntries::add);
+    }
+
+    private void addTargetCopy(StateWrite copy, CopyMark mark) {
+        StateEvent event = copy.event();
+        lateEntries.addAll(listChangedEntries(event));
+        if (!isCopiedByKey(event)) {
+            return;
+        }
+        if (event.getReplacedEvent() != null
+                || mark.isRedacted()
+                || mark.getOmissionCount() > 0
+                || event.getType().equals(RetentionPolicies.EVENT_TYPE)) {
+            lateKeys.add(new Key(event));
+        }
+        if (!event.getType().equals(EventTypes.ENCRYPTION)
+                && !Contents.parseContent(copy.getBody())
                         .without(CopyMark.PROPERTY)
-                        .equals(Contents.redactContent(write.getBody()))) {
+                        .equals(Contents.redactContent(copy.getBody()))) {
             redactableCopies.add(event);
-        }
-        tips.removeIf(tip -> room.getStateGraph().includesEvent(event.getFrontierBefore(), tip));
-        tips.add(event);
-        if (tips.size() > MAX_TIP_COUNT) {
-            tips.removeFirst();
         }
     }
 
-    /** Adds the keys and entries whose write in the snapshot a late event has canceled. */
+    private List<LevelDocument.Entry> listChangedEntries(StateEvent event) {
+        return new Key(event).equals(new Key(EventTypes.POWER_LEVELS, "")) && !isInitialLevels(event)
+                ? LevelDocument.readLevels(room, event.getFrontierBefore())
+                        .listDifferences(LevelDocument.readLevels(room, event.getFrontierAfter()))
+                : List.of();
+    }
+
+    /** Adds the keys and entries whose write in the snapshot a late event has canceled or restored. */
     void addResolvedChanges() {
-        room.getCurrentState().forEachDifference(room.getState(snapshotFrontier), (oldEvent, newEvent) -> {
-            StateEvent event = oldEvent == null ? newEvent : oldEvent;
-            if (event != null && isCopiedByKey(event)) {
-                lateKeys.add(new Key(event.getType(), event.getStateKey()));
+        int snapshotFrontier = node.getSnapshotFrontier();
+        if (snapshotFrontier == StateGraph.EMPTY_FRONTIER) {
+            return;
+        }
+        RoomState state = room.getCurrentState();
+        state.forEachDifference(room.getState(snapshotFrontier), (oldEvent, newEvent) -> {
+            StateEvent event = Objects.requireNonNullElse(oldEvent, newEvent);
+            boolean isOnlyReplaced = newEvent != null
+                    && !room.getStateGraph().includesEvent(snapshotFrontier, newEvent)
+                    && (oldEvent == null || (newEvent.hasInLineage(oldEvent) && !state.isCanceled(oldEvent)));
+            if (!isOnlyReplaced && isCopiedByKey(event)) {
+                lateKeys.add(new Key(event));
             }
         });
         lateEntries.addAll(LevelDocument.readLevels(room, snapshotFrontier)
                 .listDifferences(LevelDocument.readLevels(room, room.getCurrentFrontier())));
     }
 
-    List<StateWrite> listWrites(LevelDocument.Entry entry) {
-        return writesByEntry.getOrDefault(entry, List.of());
+    /** Whoever knows of the upgrade and changes the old room, for example to mark its name, means only that room. Moderation means both. */
+    boolean concernsSuccessor(StateWrite write) {
+        LevelDocument.Entry entry = write.entry();
+        int index = write.event().getIndex();
+        return !excludedEvents.get(index)
+                && (!postUpgradeEvents.get(index)
+                        || write.event().getType().equals(EventTypes.SEAL)
+                        || write.isBanOrSeal()
+                        || write.isUnban()
+                        || (entry != null && entry.section().equals(LevelDocument.USERS)));
+    }
+
+    /** Returns all events of {@code key}, newest first. */
+    Stream<StateWrite> streamEvents(Key key) {
+        return room.getStateGraph().listEventsOfKey(key.type, key.stateKey).reversed().stream()
+                .map(event -> new StateWrite(room, event));
+    }
+
+    /** Returns the events of {@code key} for which {@link #isMarked} holds, newest first. */
+    Stream<StateWrite> streamMarkedEvents(Key key) {
+        return streamEvents(key).filter(this::isMarked);
+    }
+
+    /** Returns whether {@code write} had a mark when it was read. */
+    boolean isMarked(StateWrite write) {
+        return markedEvents.get(write.event().getIndex());
     }
 
     /**
-     * Merges the valid writes of {@code entry} that match {@code filter} as a register does. The resolved levels would not do for the
-     * earlier room versions, where the event that closes the room can displace a concurrent promotion.
+     * Lazily returns the users' valid writes of {@code key} that concern the later rooms, newest first.
+     *
+     * @param filter is applied before any content is read
      */
-    @Nullable
-    StateWrite selectLevel(LevelDocument.Entry entry, Predicate<StateWrite> filter) {
-        List<StateWrite> heads = new ArrayList<>();
-        for (StateWrite write : listWrites(entry).reversed()) {
-            if (heads.stream().noneMatch(head -> write.isIncludedIn(head.event().getFrontierBefore()))
-                    && isValid(write)
-                    && filter.test(write)) {
-                heads.add(write);
-            }
-        }
-        return heads.stream()
-                .min(Comparator.comparingLong(StateWrite::getPermissiveness)
-                        .thenComparing(write -> write.event().getId()))
-                .orElse(null);
+    Stream<StateWrite> streamWrites(Key key, Predicate<StateEvent> filter) {
+        return streamEvents(key)
+                .filter(write ->
+                        filter.test(write.event()) && concernsSuccessor(write) && !isCopy(write) && isValid(write));
     }
 
-    /** Returns whether resolution has left the sender of a level the right to write it. */
+    /** Like {@link #streamWrites}, for one entry of the levels. */
+    Stream<StateWrite> streamLevelWrites(LevelDocument.Entry entry, Predicate<StateEvent> filter) {
+        Stream<StateWrite> writes = LevelDocument.storesDeltas(room)
+                ? room.getCurrentState()
+                        .streamValidWrites(entry.section(), entry.name())
+                        .filter(write -> filter.test(write.winner()))
+                        .map(write -> new StateWrite(room, write.winner(), entry, write.level()))
+                : streamEvents(new Key(EventTypes.POWER_LEVELS, ""))
+                        .filter(write -> filter.test(write.event()))
+                        .map(write -> write.selectEntry(entry))
+                        .filter(write -> !Objects.equals(write.level(), findReplacedLevel(write.event(), entry))
+                                && isValid(write));
+        return writes.filter(write -> !isInitialLevels(write.event()) && concernsSuccessor(write) && !isCopy(write));
+    }
+
+    private @Nullable Long findReplacedLevel(StateEvent event, LevelDocument.Entry entry) {
+        PowerLevels levels = room.getStateGraph().getPowerLevels(event.getReplacedEvent());
+        return levels.findEntryLevel(entry.section(), entry.name());
+    }
+
+    /** The levels with which an upgrade creates a room are a copy of the snapshot's. */
+    private boolean isInitialLevels(StateEvent event) {
+        return node.predecessor() != null && event.getReplacedEvent() == null;
+    }
+
+    /** What a version without registers had dropped before the upgrade stays dropped. */
     boolean isValid(StateWrite write) {
-        RoomState state = room.getCurrentState();
         StateEvent event = write.event();
-        if (LevelDocument.storesDeltas(room)) {
-            return !state.isCanceled(event)
-                    || state.listLevelEntries().stream()
-                            .anyMatch(entry -> entry.winner().equals(event)
-                                    && new LevelDocument.Entry(entry.section(), entry.name()).equals(write.entry()));
+        int snapshotFrontier = node.getSnapshotFrontier();
+        if (!LevelDocument.storesDeltas(room)
+                && write.isIncludedIn(snapshotFrontier)
+                && !write.isInLineageOf(snapshotFrontier)) {
+            return write.isInLineageOf(room.getCurrentFrontier());
         }
-        StateEvent levels = state.get(EventTypes.POWER_LEVELS, "");
-        StateEvent member = state.get(EventTypes.MEMBER, event.getSender());
-        if (levels == null || member == null) {
+        return new WriteValidity(links.getView(room)).isValid(event);
+    }
+
+    /**
+     * A copy counts as a user's write if this server lacks its basis, or if a user has redacted it. An erasure removes the mark, so the
+     * copier replaces a copy before it repeats a redaction, and the newer mark attests the older copy.
+     */
+    boolean isCopy(StateWrite write) {
+        StateEvent event = write.event();
+        if (node.predecessor() == null || StateWrite.isOwnMembership(event)) {
             return false;
         }
-        return levels.hasInLineage(event)
-                || ((StateWrite.isOwnMembership(member) || write.isIncludedIn(member.getFrontierBefore()))
-                        && state.getPowerLevels().getUserLevel(event.getSender())
-                                >= Math.min(
-                                        getSenderLevel(event, event.getFrontierBefore()),
-                                        getSenderLevel(event, findForkPoint(event, levels))));
-    }
-
-    /** Returns the frontier after the last common levels. A promotion since then was displaced with {@code event}, not revoked. */
-    private static int findForkPoint(StateEvent event, StateEvent levels) {
-        return Objects.requireNonNullElse(event.skipInLineage(listed -> !levels.hasInLineage(listed)), event)
-                .getFrontierAfter();
-    }
-
-    private long getSenderLevel(StateEvent event, int frontier) {
-        return room.getState(frontier).getPowerLevels().getUserLevel(event.getSender());
+        if (links.isRedacted(room, event)) {
+            return streamMarkedEvents(new Key(event))
+                    .limit(CopyMark.MAX_ATTESTED_COUNT)
+                    .filter(copy -> write.isIncludedIn(copy.event().getFrontierBefore()))
+                    .map(StateWrite::findMark)
+                    .anyMatch(mark -> mark != null && mark.attestsCopy(event));
+        }
+        if (markedEvents.get(event.getIndex()) && !revisableEvents.get(event.getIndex())) {
+            CopyMark mark = write.findMark();
+            revisableEvents.set(event.getIndex(), mark != null && mark.isRevisable(roomFinder));
+        }
+        return revisableEvents.get(event.getIndex());
     }
 }

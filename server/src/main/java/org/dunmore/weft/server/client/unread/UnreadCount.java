@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
 import org.dunmore.weft.server.client.push.RoomRules;
 import org.dunmore.weft.server.client.render.JsonOutput;
@@ -28,6 +29,7 @@ public final class UnreadCount {
     private final List<ReadMarker> markers;
     private final RoomRules rules;
     private final int joinPosition;
+    private final List<Integer> answeredPositions;
     private final int expiredEndPosition;
     private final long sealHash;
     private final int invalidationCount;
@@ -70,7 +72,9 @@ public final class UnreadCount {
                 .userData()
                 .getPushRules(reader.viewer().userId())
                 .selectForRoom(reader.getRoom().getId());
-        joinPosition = requireNonNull(reader.access().findLatestJoin()).getPosition();
+        StateEvent join = requireNonNull(reader.access().findLatestJoin());
+        joinPosition = reader.view().getMembershipStartPosition(join);
+        answeredPositions = reader.view().listAnsweredPositions(join);
         sealHash = messages.getSealHash();
         invalidationCount = messages.getInvalidationCount();
         restoredCount = messages.getRedactedMessages().getRestoredCount();
@@ -168,6 +172,11 @@ public final class UnreadCount {
         BitSet highlights = userBlock.highlights();
         BitSet counted = userBlock.counted();
         BitSet notices = userBlock.notices();
+        for (int answeredPosition : answeredPositions) {
+            if (answeredPosition / MessageBlock.CAPACITY == blockStart / MessageBlock.CAPACITY) {
+                List.of(highlights, counted, notices).forEach(bits -> bits.clear(answeredPosition - blockStart));
+            }
+        }
         boolean isVisible = reader.access().canSeeAllFrom(position)
                 || (position > lastHiddenPosition && blockEnd <= visibleEndPosition);
         if (blockEnd - position == MessageBlock.CAPACITY

@@ -1,0 +1,39 @@
+package org.dunmore.weft.core.view;
+
+import java.time.Duration;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.store.Table;
+import tools.jackson.databind.JsonNode;
+
+/** Which {@code m.room.retention} events count (docs/reference/retention.md). */
+public final class RetentionPolicies {
+    public static final String EVENT_TYPE = "m.room.retention";
+    public static final String MAX_LIFETIME = "max_lifetime";
+
+    private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
+
+    private RetentionPolicies() {}
+
+    /** Returns 0 unless {@code policy} has a positive integer lifetime, and a sender who could redact any message. */
+    public static long readLifetimeMillis(RoomView view, StateEvent policy) {
+        Room room = view.getRoom();
+        JsonNode lifetime = Contents.parseContent(
+                        room.getEvent(policy.getPosition()).getBody())
+                .path(MAX_LIFETIME);
+        return lifetime.isIntegralNumber()
+                        && lifetime.canConvertToLong()
+                        && view.isShownInFull(policy.getPosition())
+                        && room.getState(policy.getFrontierBefore())
+                                .getPowerLevels()
+                                .permitsRedaction(policy.getSender())
+                ? Math.clamp(lifetime.longValue(), 0, MAX_LIFETIME_MILLIS)
+                : 0;
+    }
+
+    /** Returns false if all policies of {@code room} were stored by a release that ignored them. */
+    public static boolean isEnforced(KeyValueStore store, Room room) {
+        return store.get(Table.RETENTION.createKey(room.getNumber())) != null;
+    }
+}

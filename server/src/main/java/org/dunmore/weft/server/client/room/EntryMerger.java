@@ -1,0 +1,146 @@
+package org.dunmore.weft.server.client.room;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.server.client.levels.LevelDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the users' writes of one register in all rooms of an upgrade (docs/reference/upgrades.md). It first drops those that are
+ * canceled, or that a later room refuses. Of the remaining ones that no other follows, the <em>heads</em>, the most restrictive wins. An
+ * instance is valid until one of the rooms changes.
+ */
+final class EntryMerger {
+    /** The longest chain of joins that is followed through copied invites. */
+    private static final int MAX_ADMISSION_DEPTH = 64;
+
+    private final UpgradeGraph graph;
+    private final Map<List<Room>, CopySource> sourcesByRooms = new HashMap<>();
+
+    /**
+     * The value of a register.
+     *
+     * @param uncopiedRestrictions the restrictive heads that a write in the target would not follow. They need a copy even if it changes
+     *     nothing, or they would override a user's later decision
+     */
+    record Result(@Nullable StateWrite winner, List<StateWrite> uncopiedRestrictions) {}
+
+    EntryMerger(UpgradeGraph graph) {
+        this.graph = graph;
+    }
+
+    Result mergeRegister(CopiedRegister register) {
+        List<StateWrite> roomHeads = graph.listIndexes().stream()
+                .flatMap(index -> listRoomHeads(index, register, write -> isRemaining(write, 0)).stream())
+                .toList();
+        List<StateWrite> heads = roomHeads.stream()
+                .filter(write -> roomHeads.stream().noneMatch(other -> supersedesWrite(register, other, write)))
+                .toList();
+        Room target = graph.getTarget().room();
+        return new Result(
+                heads.stream().min(createPrecedence(register)).orElse(null),
+                heads.stream()
+                        .filter(write -> register.isRestriction(write)
+                                && !isKnown(register, write, target, target.getCurrentFrontier()))
+                        .toList());
+    }
+
+    /** Among equal values, the later room wins, and then the event that its own room has selected. */
+    private Comparator<StateWrite> createPrecedence(CopiedRegister register) {
+        return Comparator.comparingLong(register::getValue)
+                .thenComparingInt(write -> -graph.nodes.indexOf(graph.getNode(write.room())))
+                .thenComparing(write -> !write.isInLineageOf(write.room().getCurrentFrontier()))
+                .thenComparing(write -> write.event().getId());
+    }
+
+    /** Returns the writes in the room of {@code index} that match {@code filter}, and that no other such write of that room follows. */
+    static List<StateWrite> listRoomHeads(WriteIndex index, CopiedRegister register, Predicate<StateWrite> filter) {
+        List<StateWrite> heads = new ArrayList<>();
+        Predicate<StateEvent> isUnfollowed = event -> heads.stream()
+                .noneMatch(head ->
+                        index.room.getStateGraph().includesEvent(head.event().getFrontierBefore(), event));
+        LevelDocument.Entry entry = register.entry();
+        (entry == null
+                        ? index.streamWrites(register.key(), isUnfollowed)
+                        : index.streamLevelWrites(entry, isUnfollowed))
+                .filter(write -> register.isWrittenBy(write) && filter.test(write))
+                .forEachOrdered(heads::add);
+        return heads;
+    }
+
+    /** Returns whether no later room refuses the valid {@code write}, or the invite that it accepts. */
+    private boolean isRemaining(StateWrite write, int depth) {
+        LevelDocument.Entry entry = write.entry();
+        if (entry != null
+                && entry.section().equals(LevelDocument.USERS)
+                && graph.listLaterRooms(write.room()).stream()
+                        .anyMatch(
+                                room -> room.getCurrentState().getPowerLevels().isCreator(entry.name()))) {
+            return false;
+        }
+        if (write.event().getMembership() != Membership.JOIN) {
+            return isAccepted(write);
+        }
+        StateWrite admission = new StateWrite(write.room(), StateWrite.findAdmission(write.event()));
+        if (!graph.getIndex(write.room()).isCopy(admission)) {
+            return isAccepted(admission) || isAccepted(write);
+        }
+        StateWrite origin = graph.findWrite(admission.getOriginId());
+        return origin == null
+                || origin.equals(admission)
+                || depth >= MAX_ADMISSION_DEPTH
+                || (graph.getIndex(origin.room()).isValid(origin) && isRemaining(origin, depth + 1));
+    }
+
+    private boolean isAccepted(StateWrite write) {
+        return graph.nodes.stream()
+                .map(UpgradeGraph.Node::room)
+                .filter(room -> graph.precedesRoom(write.room(), room))
+                .allMatch(room -> sourcesByRooms
+                        .computeIfAbsent(List.of(write.room(), room), _ -> new CopySource(graph, write.room(), room))
+                        .isAccepted(write));
+    }
+
+    /** Returns whether {@code newer} follows {@code older}, which is a write of another room. */
+    private boolean supersedesWrite(CopiedRegister register, StateWrite newer, StateWrite older) {
+        // Nothing is copied from a later room, so a mark that claims such an original is forged.
+        if (!graph.precedesRoom(older.room(), newer.room())) {
+            return false;
+        }
+        // A user's own join or leave is the last word on that user's earlier ones, and on invites.
+        return (StateWrite.isOwnMembership(newer.event())
+                        && (StateWrite.isOwnMembership(older.event()) || older.admitsUser()))
+                || isKnown(register, older, newer.room(), newer.event().getFrontierAfter());
+    }
+
+    /** Returns whether {@code frontier} of {@code room} follows {@code write}, or a copy that has its effect. */
+    private boolean isKnown(CopiedRegister register, StateWrite write, Room room, int frontier) {
+        if (room.equals(write.room())) {
+            return write.isIncludedIn(frontier);
+        }
+        UpgradeGraph.Node node = graph.getNode(room);
+        Room predecessor = node.predecessor();
+        return (predecessor != null && isKnown(register, write, predecessor, node.predecessorFrontier()))
+                || graph.getIndex(room)
+                        .streamEvents(register.key())
+                        .anyMatch(copy -> copy.isIncludedIn(frontier) && hasEffectOf(register, copy, write));
+    }
+
+    /** An erased event has lost its mark, so an erased ban or seal can be a copy of any. */
+    private boolean hasEffectOf(CopiedRegister register, StateWrite copy, StateWrite write) {
+        if (copy.isErased()) {
+            return write.isBanOrSeal() && copy.isBanOrSeal();
+        }
+        CopyMark mark = graph.getIndex(copy.room()).isMarked(copy) ? copy.findMark() : null;
+        return mark != null
+                && ((register.entry() != null && mark.namesWrite(write))
+                        || (mark.coversWrite(write) && register.getValue(copy) <= register.getValue(write)));
+    }
+}

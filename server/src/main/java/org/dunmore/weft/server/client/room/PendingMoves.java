@@ -1,0 +1,33 @@
+package org.dunmore.weft.server.client.room;
+
+import org.dunmore.weft.core.auth.Membership;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.graph.Room;
+import org.dunmore.weft.core.state.StateEvent;
+import org.dunmore.weft.core.store.KeyValueStore;
+import org.dunmore.weft.core.view.Declines;
+
+/** Derives from the rooms whether a user has yet to be moved to a replacement, so that no data loss repeats a move. */
+public record PendingMoves(KeyValueStore store) {
+    /** Returns whether {@code userId} is joined to {@code room}, and has yet to answer the copied invite to {@code successor}. */
+    public boolean isPending(Room room, Room successor, String userId) {
+        return RoomAccess.isJoined(room, userId)
+                && !hasAnswered(successor, userId)
+                && hasCopiedInvite(successor, userId);
+    }
+
+    /** Returns whether {@code userId} has ever joined or left {@code successor}, or declined an invite to it. */
+    boolean hasAnswered(Room successor, String userId) {
+        return successor.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
+                .anyMatch(event -> (StateWrite.isOwnMembership(event) && event.getMembership() != Membership.KNOCK)
+                        || Declines.isDeclined(store, event));
+    }
+
+    boolean hasCopiedInvite(Room successor, String userId) {
+        StateEvent member = successor.getCurrentState().get(EventTypes.MEMBER, userId);
+        return member != null
+                && member.getMembership() == Membership.INVITE
+                && CopyMark.findMark(successor, member) != null
+                && !Declines.isDeclined(store, member);
+    }
+}

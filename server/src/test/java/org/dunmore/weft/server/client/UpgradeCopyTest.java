@@ -1,0 +1,190 @@
+package org.dunmore.weft.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.setLevel;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
+
+import java.util.List;
+import org.dunmore.weft.core.event.EventBody;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.core.store.Table;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A copy has no more effect than its original, and follows the original's redaction. */
+@Tag("slow")
+class UpgradeCopyTest extends UpgradeFixture {
+    private static final String RETENTION = "m.room.retention";
+    private static final String LIFETIME = "{'max_lifetime':2000}";
+
+    private final String roomId = federation.createRoom(creator, """
+            {'topic':'original','power_level_content_override':{'state_default':0,
+            'users':{'@moderator:b.test':50,'@admin:c.test':100}}}""", member, moderator, admin);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retentionPolicyIsCopiedOnlyIfItCounts(boolean isLate) {
+        List.of(west, east).forEach(this::enableRetention);
+        if (isLate) {
+            federation.splitOff(east);
+        }
+        putState(moderator, roomId, RETENTION, LIFETIME);
+        federation.exchangeEvents();
+        String countingId = upgradeRoom(creator, roomId);
+        federation.healSplit();
+        awaitValue(countingId, RETENTION, "/max_lifetime", "2000");
+
+        awaitMembership(countingId, member, "join");
+        putState(member, countingId, RETENTION, "{'max_lifetime':1}");
+        String lastId = upgradeAndMove(countingId);
+        assertThat(getState(creator, lastId, RETENTION).has("max_lifetime")).isFalse();
+    }
+
+    @Test
+    void retentionPolicyThatThisServerIgnoresIsNotCopied() {
+        putState(creator, roomId, RETENTION, LIFETIME);
+        String newId = upgradeAndMove(roomId);
+        federation.awaitQuiescence();
+        assertThat(getState(creator, newId, RETENTION).has("max_lifetime")).isFalse();
+    }
+
+    @Test
+    void retentionPolicyThatAnEarlierReleaseActivatedEnds() {
+        enableRetention(west);
+        putState(member, roomId, RETENTION, LIFETIME);
+        String newId = upgradeAndMove(roomId);
+        JsonNode mark = getState(creator, newId, RETENTION).get("org.dunmore.weft.copy_of");
+        authorCopy(newId, RETENTION, "", "'max_lifetime':2000", mark);
+        awaitValue(newId, RETENTION, "/max_lifetime", "");
+    }
+
+    @Test
+    void fileIsCitedOnlyOnceItsOriginalCitationIsVerified() {
+        west.gateway.unverifiedFileIds.add("secret");
+        putState(moderator, roomId, "m.room.avatar", "{'url':'mxc://a.test/secret','info':{'w':8}}");
+        federation.exchangeEvents();
+        String newId = upgradeRoom(creator, roomId);
+        assertThat(getState(creator, newId, "m.room.avatar").toString())
+                .contains("info")
+                .doesNotContain("secret");
+
+        ApiFixture.runOnLoop(west.gateway.unverifiedFileIds::clear);
+        awaitValue(newId, "m.room.avatar", "/url", "mxc://a.test/secret");
+    }
+
+    @Test
+    void pinsAreNotCopied() {
+        String eventId = creator.sendText(roomId, "pinned").getString("event_id");
+        putState(creator, roomId, "m.room.pinned_events", "{'pinned':['%s']}".formatted(eventId));
+        creator.get("/rooms/" + upgradeRoom(creator, roomId) + "/state/m.room.pinned_events")
+                .assertError(404, "M_NOT_FOUND");
+    }
+
+    @Test
+    void encryptionIsNeverUndone() {
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, -1);
+        ApiFixture.runOnLoop(() -> east.rooms.authorEvent(
+                east.getRoom(roomId),
+                new EventBody(
+                        moderator.id,
+                        EventTypes.ENCRYPTION,
+                        "",
+                        "{\"algorithm\":\"m.megolm.v1.aes-sha2\"}".getBytes(UTF_8))));
+        federation.exchangeEvents();
+        String newId = upgradeRoom(creator, roomId);
+        federation.healSplit();
+        awaitLevel(newId, moderator, "-1");
+        federation.awaitQuiescence();
+        awaitValue(newId, EventTypes.ENCRYPTION, "/algorithm", "m.megolm.v1.aes-sha2");
+    }
+
+    @Test
+    void moderatorRepeatsTheRedactionOfAnAuthorWhoMayNotRedactTheCopy() {
+        creator.changeMembership(roomId, "invite", guest.id).assertOk();
+        federation.exchangeEvents();
+        guest.joinRoom(roomId).assertOk();
+        putState(guest, roomId, TOPIC, "{'topic':'secret'}");
+        federation.exchangeEvents();
+        String newId = upgradeAndMove(roomId);
+        awaitMembership(newId, guest, "join");
+        creator.post("/rooms/" + roomId + "/leave", "{}").assertOk();
+        federation.splitOff(west);
+        redactState(guest, roomId, TOPIC);
+        federation.awaitAssertions(() -> assertThat(admin.get("/rooms/" + newId + "/messages?dir=b&limit=100")
+                        .assertOk()
+                        .toString())
+                .doesNotContain("secret"));
+    }
+
+    @Test
+    void redactedCopyKeepsFollowing() {
+        String key = "m.room.member/" + guest.id;
+        putState(moderator, roomId, key, "{'membership':'ban','reason':'secret'}");
+        federation.exchangeEvents();
+        String newId = upgradeAndMove(roomId);
+        redactState(moderator, roomId, key);
+        awaitValue(newId, key, "/reason", "");
+        federation.awaitQuiescence();
+        assertThat(readValue(newId, key, "/org.dunmore.weft.copy_of/redacted")).isEqualTo("true");
+
+        moderator.changeMembership(roomId, "unban", guest.id).assertOk();
+        awaitMembership(newId, guest, "leave");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void canceledRedactionIsUndone(boolean followsUpgrade) {
+        String earlierId = followsUpgrade ? upgradeAndMove(roomId) : null;
+        federation.splitOff(north);
+        setLevel(admin, roomId, moderator, 0);
+        redactState(moderator, roomId, TOPIC);
+        federation.exchangeEvents();
+        String newId = earlierId == null ? upgradeRoom(creator, roomId) : earlierId;
+        awaitValue(newId, TOPIC, "/topic", "");
+        federation.healSplit();
+        awaitValue(newId, TOPIC, "/topic", "original");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void redactionOfACopyReachesTheNextReplacement(boolean followsUpgrade) {
+        String middleId = upgradeAndMove(roomId);
+        String earlierId = followsUpgrade ? upgradeAndMove(middleId) : null;
+        redactState(moderator, middleId, TOPIC);
+        federation.exchangeEvents();
+        String lastId = earlierId == null ? upgradeAndMove(middleId) : earlierId;
+        federation.awaitAssertions(() -> assertThat(creator.get("/rooms/" + lastId + "/messages?dir=b&limit=100")
+                        .assertOk()
+                        .findValuesAsString("topic"))
+                .isEmpty());
+    }
+
+    @Test
+    void closingTheOldRoomCancelsNoConcurrentRedaction() {
+        ObjectNode levels = (ObjectNode) getState(creator, roomId, EventTypes.POWER_LEVELS);
+        levels.put("redact", 25).withObjectProperty("users").put(moderator.id, 25);
+        putState(creator, roomId, EventTypes.POWER_LEVELS, levels.toString());
+        String eventId = member.sendText(roomId, "secret").getString("event_id");
+        federation.splitOff(east);
+        moderator.put("/rooms/" + roomId + "/redact/" + eventId + "/1", "{}").assertOk();
+        upgradeRoom(creator, roomId);
+        federation.healSplit();
+
+        assertThat(RoomUpgradeTest.listBodies(member, roomId)).doesNotContain("secret");
+        member.sendText(roomId, "closed").assertError(403, "M_FORBIDDEN");
+    }
+
+    /** Stores the row with which the node, which these servers lack, records that this release has seen a policy of the room. */
+    private void enableRetention(ApiFixture server) {
+        ApiFixture.runOnLoop(() -> server.rooms.addTypeListener(
+                RETENTION, (room, _) -> server.store.put(Table.RETENTION.createKey(room.getNumber()), new byte[0])));
+    }
+}

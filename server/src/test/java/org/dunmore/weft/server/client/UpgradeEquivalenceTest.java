@@ -1,0 +1,191 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.client.RandomUpgradesTest.listJoinedRooms;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.getState;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.EventTypes;
+import org.dunmore.weft.server.client.ApiFixture.Reply;
+import org.dunmore.weft.server.client.ApiFixture.User;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Applies one random history to a room that is upgraded repeatedly and to a control room that never is, and compares their entries.
+ * Each server has a creator and a member. The moderator acts only in the first room, because a user's changes in a replacement outlast
+ * the loss of a copied right (docs/reference/upgrades.md).
+ */
+@Tag("slow")
+class UpgradeEquivalenceTest {
+    private static final int PHASE_COUNT = 4;
+    private static final int STEPS_PER_PHASE = 10;
+
+    private final FakeFederation federation = new FakeFederation();
+    private final List<ApiFixture> servers =
+            Stream.of("a.test", "b.test", "c.test").map(federation::addServer).toList();
+    private final List<User> creators =
+            servers.stream().map(server -> server.registerUser("creator")).toList();
+    private final User moderator = servers.getLast().registerUser("moderator");
+    private final List<User> members =
+            servers.stream().map(server -> server.registerUser("member")).toList();
+    private final List<User> targets =
+            Stream.concat(members.stream(), Stream.of(moderator)).toList();
+    private final String creatorIds =
+            creators.stream().map(user -> "'" + user.id + "'").toList().toString();
+    private final String firstId = createRoom();
+    private final String controlId = createRoom();
+    private final List<String> history = new ArrayList<>();
+
+    /** Leaving a replacement also declines the concurrent invites to earlier rooms, which one room would keep. */
+    private final Set<User> departedUsers = new HashSet<>();
+
+    @ParameterizedTest
+    @MethodSource("org.dunmore.weft.server.client.RandomUpgradesTest#listSeeds")
+    void lastRoomEqualsARoomThatWasNeverUpgraded(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int phase = 0; phase < PHASE_COUNT; phase++) {
+            ApiFixture isolated = servers.get(random.nextInt(servers.size()));
+            history.add("split off " + isolated.serverName);
+            federation.splitOff(isolated);
+            if (random.nextInt(3) == 0) {
+                RoomUpgradeTest.restartWithoutFinishedSteps(isolated);
+            }
+            federation.awaitQuiescence();
+            for (int step = 0; step < STEPS_PER_PHASE; step++) {
+                applyRandomStep(random);
+            }
+        }
+        federation.healSplit();
+        federation.awaitQuiescence();
+
+        federation.awaitAssertions(() ->
+                creators.forEach(creator -> assertThat(readEntries(creator, findLastRoom(creator)))
+                        .as(String.join("\n", history))
+                        .isEqualTo(readEntries(creator, controlId))));
+    }
+
+    private void applyRandomStep(SplittableRandom random) {
+        int serverIndex = random.nextInt(servers.size());
+        User creator = creators.get(serverIndex);
+        String roomId = findLastRoom(creator);
+        boolean isModeratorStep = random.nextBoolean() && creator.equals(creators.getLast()) && roomId.equals(firstId);
+        User sender = isModeratorStep ? moderator : creator;
+        User target = targets.get(random.nextInt(isModeratorStep ? members.size() : targets.size()));
+        User member = members.get(serverIndex);
+        String settingPath = "/state/x.setting/" + serverIndex;
+        int value = random.nextInt(4) * 20;
+        switch (random.nextInt(12)) {
+            case 0 -> {
+                history.add(creator.id + " upgrades " + roomId);
+                creator.post(
+                                "/rooms/" + roomId + "/upgrade",
+                                "{'new_version':'%s','additional_creators':%s}"
+                                        .formatted(RoomVersion.listIdentifiers().getLast(), creatorIds))
+                        .assertOk();
+                federation.awaitQuiescence();
+            }
+            case 1, 2, 3, 4, 5 -> {
+                String action =
+                        List.of("ban", "kick", "unban", "invite", "invite").get(random.nextInt(5));
+                applyToBothRooms(
+                        action + " " + target.id,
+                        sender,
+                        roomId,
+                        (user, id) -> user.changeMembership(id, action, target.id));
+            }
+            case 6 -> applyToBothRooms("join", member, roomId, User::joinRoom);
+            case 7 -> {
+                if (!roomId.equals(firstId)) {
+                    departedUsers.add(member);
+                }
+                applyToBothRooms("leave", member, roomId, (user, id) -> user.post("/rooms/" + id + "/leave", "{}"));
+            }
+            case 8 ->
+                applyToBothRooms(
+                        "set " + value,
+                        sender,
+                        roomId,
+                        (user, id) -> user.put("/rooms/" + id + settingPath, "{'value':%d}".formatted(value)));
+            case 9 ->
+                applyToBothRooms("redact", creator, roomId, (user, id) -> {
+                    Reply reply = user.put("/rooms/" + id + settingPath, "{'value':-1}");
+                    String eventId = reply.getString("event_id");
+                    return user.put("/rooms/" + id + "/redact/" + eventId + "/" + eventId, "{}");
+                });
+            default ->
+                applyToBothRooms("level " + value + " for " + target.id, sender, roomId, (user, id) -> {
+                    JsonNode levels = getState(creator, id, EventTypes.POWER_LEVELS);
+                    levels.withObjectProperty("users").put(target.id, value);
+                    return user.put("/rooms/" + id + "/state/" + EventTypes.POWER_LEVELS, levels.toString());
+                });
+        }
+    }
+
+    /** Either both rooms accept {@code request}, or it is not applied to the upgraded one. */
+    private void applyToBothRooms(
+            String description, User sender, String roomId, BiFunction<User, String, Reply> request) {
+        if (request.apply(sender, controlId).status() == 200) {
+            history.add(sender.id + ": " + description + " in " + roomId);
+            assertThat(request.apply(sender, roomId).status())
+                    .as(String.join("\n", history))
+                    .isEqualTo(200);
+            federation.exchangeEvents();
+        }
+    }
+
+    private Map<String, String> readEntries(User reader, String roomId) {
+        Map<String, String> entries = new TreeMap<>();
+        JsonNode levels = getState(reader, roomId, EventTypes.POWER_LEVELS).get("users");
+        String statePath = "/rooms/" + roomId + "/state/";
+        for (User user : targets) {
+            String membership = reader.get(statePath + "m.room.member/" + user.id)
+                    .body()
+                    .path("membership")
+                    .asString("leave");
+            entries.put(
+                    user.id,
+                    (departedUsers.contains(user) ? membership.replace("invite", "leave") : membership) + " "
+                            + levels.path(user.id).asString(""));
+        }
+        for (int index = 0; index < servers.size(); index++) {
+            String key = "x.setting/" + index;
+            entries.put(key, reader.get(statePath + key).body().path("value").asString(""));
+        }
+        return entries;
+    }
+
+    private String findLastRoom(User user) {
+        List<String> joinedIds = listJoinedRooms(user);
+        String roomId = firstId;
+        while (true) {
+            String successorId = user.get("/rooms/" + roomId + "/state/m.room.tombstone")
+                    .body()
+                    .path("replacement_room")
+                    .stringValue("");
+            if (!joinedIds.contains(successorId)) {
+                return roomId;
+            }
+            roomId = successorId;
+        }
+    }
+
+    private String createRoom() {
+        return federation.createRoom(
+                creators.getFirst(),
+                "{'creation_content':{'additional_creators':%s},'power_level_content_override':{'users':{'%s':50}}}"
+                        .formatted(creatorIds, moderator.id),
+                Stream.concat(creators.stream().skip(1), targets.stream()).toArray(User[]::new));
+    }
+}

@@ -1,0 +1,87 @@
+package org.dunmore.weft.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.putState;
+import static org.dunmore.weft.server.client.RoomUpgradeTest.upgradeRoom;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** A move to a replacement continues the membership of the old room, once. */
+class UpgradeMoveTest extends UpgradeFixture {
+    private final String roomId = createRoom(DEFAULT_VERSION, 150);
+
+    @Test
+    void membersKeepTheirNamesOfTheOldRoom() {
+        List.of(creator, moderator)
+                .forEach(user -> putState(
+                        user, roomId, "m.room.member/" + user.id, "{'membership':'join','displayname':'Night nurse'}"));
+        String newId = upgradeAndMove(roomId);
+        List.of(creator, moderator)
+                .forEach(user -> awaitValue(newId, "m.room.member/" + user.id, "/displayname", "Night nurse"));
+    }
+
+    @Test
+    void dataLossRepeatsNoMove() {
+        moderator.put("/pushrules/global/room/" + roomId, "{'actions':[]}").assertOk();
+        String newId = upgradeAndMove(roomId);
+        moderator.delete("/pushrules/global/room/" + newId, "").assertOk();
+        member.post("/rooms/" + newId + "/leave", "{}").assertOk();
+        federation.exchangeEvents();
+        creator.changeMembership(newId, "invite", member.id).assertOk();
+        federation.exchangeEvents();
+
+        List.of(east, west).forEach(RoomUpgradeTest::restartWithoutFinishedSteps);
+        federation.awaitQuiescence();
+
+        moderator.get("/pushrules/global/room/" + newId).assertError(404, "M_NOT_FOUND");
+        awaitMembership(newId, member, "invite");
+    }
+
+    @Test
+    void spaceOfTheOldRoomGetsTheReplacement() {
+        String spaceId = creator.createRoom("{'creation_content':{'type':'m.space'}}");
+        putState(creator, spaceId, "m.space.child/" + roomId, "{'via':['a.test'],'suggested':true}");
+        String newId = upgradeAndMove(roomId);
+        awaitValue(spaceId, "m.space.child/" + newId, "/suggested", "true");
+    }
+
+    @Test
+    void canceledUpgradeLeavesTheSpaceWithoutItsRoom() {
+        String oldId = createRoom(DEFAULT_VERSION, 100);
+        String spaceId = admin.createRoom("{'creation_content':{'type':'m.space'}}");
+        putState(admin, spaceId, "m.space.child/" + oldId, "{'via':['a.test']}");
+        federation.splitOff(north);
+        RoomUpgradeTest.setLevel(creator, oldId, admin, 0);
+        String childPath = "/rooms/" + spaceId + "/state/m.space.child/" + upgradeRoom(admin, oldId);
+        federation.awaitAssertions(
+                () -> assertThat(admin.get(childPath).assertOk().has("via")).isTrue());
+        federation.healSplit();
+        federation.awaitAssertions(
+                () -> assertThat(admin.get(childPath).assertOk().has("via")).isFalse());
+    }
+
+    @Test
+    void messagesBeforeTheMoveAreUnread() {
+        federation.splitOff(east);
+        String newId = upgradeRoom(creator, roomId);
+        creator.put(
+                        "/rooms/" + newId + "/send/m.room.message/1",
+                        "{'msgtype':'m.text','body':'urgent','m.mentions':{'user_ids':['%s']}}".formatted(moderator.id))
+                .assertOk();
+        federation.healSplit();
+        awaitMembership(newId, moderator, "join");
+
+        federation.awaitAssertions(() -> {
+            JsonNode counts = moderator
+                    .get("/sync")
+                    .assertOk()
+                    .at("/rooms/join")
+                    .path(newId)
+                    .path("unread_notifications");
+            assertThat(counts.path("highlight_count").intValue(0)).isEqualTo(1);
+            assertThat(counts.path("notification_count").intValue(0)).isEqualTo(1);
+        });
+    }
+}
