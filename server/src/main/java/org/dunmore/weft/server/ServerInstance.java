@@ -4,20 +4,24 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.graph.StoreRepair;
+import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.federation.Node;
 import org.dunmore.weft.federation.NodeSettings;
 import org.dunmore.weft.federation.RoomGateway;
+import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.admin.AdminApi;
 import org.dunmore.weft.server.admin.AdminContext;
 import org.dunmore.weft.server.admin.DiskBudget;
 import org.dunmore.weft.server.client.ClientApi;
 import org.dunmore.weft.server.config.ConfigException;
+import org.dunmore.weft.server.config.FirstStartFile;
 import org.dunmore.weft.server.config.HostAndPort;
 import org.dunmore.weft.server.config.RecoveryKeyFile;
 import org.dunmore.weft.server.config.ServerConfig;
@@ -76,8 +80,10 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
     static ServerInstance openInstance(ServerSetup setup, ProtocolDecorator decorator) {
         ServerInstance instance = new ServerInstance(setup, decorator);
         try {
-            instance.startListeners(CompletableFuture.supplyAsync(instance::loadComponents, instance.eventLoop)
-                    .join());
+            Components components = CompletableFuture.supplyAsync(instance::loadComponents, instance.eventLoop)
+                    .join();
+            instance.finishFirstStart();
+            instance.startListeners(components);
             var _ = instance.database.startScrubbing().thenAccept(instance::onFailed);
             return instance;
         } catch (RuntimeException e) {
@@ -154,6 +160,7 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         ServerConfig config = setup.config();
         ServerConfig.Federation federation = config.federation();
         config.storage().requireOtherArchives(setup.identity().certificate().name());
+        detectEmptyDirectory();
         DataOwner.claimStore(
                 committer.getStore(), setup.identity().certificate().name(), setup.trustRoot());
         StoreRepair.repairOnce(committer.getStore(), setup.identity());
@@ -224,6 +231,30 @@ final class ServerInstance implements GroupCommitter.Listener, AutoCloseable {
         node.getServerLog().startReplication();
         return new Components(
                 newDriver, clientServer, new HttpServer(eventLoop, committer, adminRouter, HttpLimits.DEFAULT));
+    }
+
+    /** Stores a data loss unless this is the server's first start. A loss that the opening of the database has stored stays. */
+    private void detectEmptyDirectory() {
+        KeyValueStore store = committer.getStore();
+        if (!DataOwner.isClaimed(store)
+                && DataLoss.readFrom(store) == null
+                && !getFirstStartFile().isNewServer(setup.identity().certificate())) {
+            new DataLoss(DataLoss.Cause.EMPTY_DIRECTORY, setup.time().getWallMillis()).writeTo(store);
+        }
+    }
+
+    /** The owner is durable before the file is deleted, so that a crash in a first start is no data loss. */
+    private void finishFirstStart() {
+        if (Files.exists(getFirstStartFile().file())) {
+            CompletableFuture.supplyAsync(committer::awaitDurable, eventLoop)
+                    .thenCompose(durable -> durable)
+                    .join();
+            getFirstStartFile().deleteFile();
+        }
+    }
+
+    private FirstStartFile getFirstStartFile() {
+        return FirstStartFile.fromKeyFile(setup.config().keyFile());
     }
 
     private boolean sampleCatchUp(Node node) {

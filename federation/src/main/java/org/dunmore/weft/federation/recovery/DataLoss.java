@@ -20,6 +20,8 @@ public record DataLoss(Cause cause, long wallMillis) {
         DAMAGED_LOG,
         /** The store was rebuilt from the readable parts of damaged files. */
         DAMAGED_STORE,
+        /** The data directory was empty, although the server had started before. */
+        EMPTY_DIRECTORY,
         /** A peer showed an event that this server signed and does not hold. */
         MISSING_OWN_EVENTS
     }

@@ -106,7 +106,7 @@ public final class RoomRecovery implements RecoveryGate {
     private final long startMillis;
     private final boolean startedWithoutPeers;
 
-    /** Whether the disk may be older than its first contact with a seed, so that only a seed can name the peers. */
+    /** Whether the disk may be older than its first contact with another server, so that its directory may lack all peers. */
     private final boolean dependsOnSeeds;
 
     private final Map<Peer, PeerComparison> comparisons = new LinkedHashMap<>();
@@ -117,6 +117,8 @@ public final class RoomRecovery implements RecoveryGate {
     private @Nullable DataLoss dataLoss;
     private @Nullable SalvageImporter salvageImporter;
     private BooleanSupplier serverLogReturning = () -> false;
+    private BooleanSupplier serverLogIncomplete = () -> false;
+    private Runnable lossListener = () -> {};
     private boolean recovering;
     private boolean lossSuspected;
     private boolean hasBundleComparison;
@@ -158,11 +160,11 @@ public final class RoomRecovery implements RecoveryGate {
         network.getPeers().forEach(peer -> firstKnownMillis.put(peer, Scheduler.DISTANT_PAST));
         startedWithoutPeers =
                 network.getPeers().stream().allMatch(peer -> peer.getName().equals(context.getServerName()));
+        boolean hasSeeds =
+                !context.settings().addresses().containsAll(context.settings().seeds());
         dependsOnSeeds = startedWithoutPeers
-                && (lossSuspected || context.rooms().getRooms().isEmpty())
-                && !context.settings()
-                        .addresses()
-                        .containsAll(context.settings().seeds());
+                && ((hasSeeds && (lossSuspected || context.rooms().getRooms().isEmpty()))
+                        || (dataLoss != null && dataLoss.cause() == DataLoss.Cause.EMPTY_DIRECTORY));
         completeness = new RoomCompleteness(context.rooms());
         context.rooms().addDeletionListener(room -> {
             completeness.removeRoom(room.getId());
@@ -324,6 +326,42 @@ public final class RoomRecovery implements RecoveryGate {
         }
         sweep.resumeSweep();
         alarm.wakeNow();
+        lossListener.run();
+    }
+
+    /** Sets the callback for each change of {@link #findLossId} or {@link #hasTimedOut} that no timer causes. */
+    public void setLossListener(Runnable listener) {
+        lossListener = listener;
+    }
+
+    /** Ends the wait for the uncompared servers, as its timeout does. Returns false if there is no such wait. */
+    public boolean acceptLoss() {
+        if (!uncomparedPeers.isActive() || uncomparedPeers.hasTimedOut()) {
+            return false;
+        }
+        uncomparedPeers.forceTimeout();
+        alarm.wakeNow();
+        lossListener.run();
+        return true;
+    }
+
+    /** Returns whether the servers that have not answered since the latest loss are no longer awaited. */
+    public boolean hasTimedOut() {
+        return uncomparedPeers.hasTimedOut();
+    }
+
+    /** Returns whether {@code peer} is dialed until it has listed its rooms. */
+    public boolean isUncompared(Peer peer) {
+        return uncomparedPeers.containsPeer(peer);
+    }
+
+    /** Returns whether the directory may lack servers that this disk once knew. */
+    public boolean awaitsDirectory() {
+        return (dependsOnSeeds
+                        && !hasBundleComparison
+                        && !hasAnyList()
+                        && getUptimeMillis() < UncomparedPeers.TIMEOUT.toMillis())
+                || (uncomparedPeers.isActive() && scheduler.getNow() < directoryDeadlineMillis);
     }
 
     public void handleConnected(Connection connection) {
@@ -396,9 +434,10 @@ public final class RoomRecovery implements RecoveryGate {
         transactions.setReplicas(Set.copyOf(replicas));
     }
 
-    /** Sets the test for records of the server log that are still returning, which keep a recovery from finishing. */
-    public void setServerLogPredicate(BooleanSupplier predicate) {
-        serverLogReturning = predicate;
+    /** A recovery does not finish while the server log {@code isReturning}, and its loss ID stays while that {@code isIncomplete}. */
+    public void setServerLogPredicates(BooleanSupplier isReturning, BooleanSupplier isIncomplete) {
+        serverLogReturning = isReturning;
+        serverLogIncomplete = isIncomplete;
     }
 
     /** Returns whether clients wait, and no peer has sent its list since the start. */
@@ -567,7 +606,7 @@ public final class RoomRecovery implements RecoveryGate {
             recovering = false;
             DataLoss.deleteFrom(context.store());
         }
-        if (!recovering && !hasUncomparedPeer()) {
+        if (!recovering && !hasUncomparedPeer() && !serverLogIncomplete.getAsBoolean()) {
             uncomparedPeers.finishComparison();
         }
     }
@@ -586,13 +625,7 @@ public final class RoomRecovery implements RecoveryGate {
     }
 
     private boolean hasUncomparedPeer() {
-        return (dependsOnSeeds
-                        && !hasBundleComparison
-                        && !hasAnyList()
-                        && getUptimeMillis() < UncomparedPeers.TIMEOUT.toMillis())
-                || (uncomparedPeers.isActive()
-                        && (scheduler.getNow() < directoryDeadlineMillis
-                                || uncomparedPeers.streamPeers().findAny().isPresent()));
+        return awaitsDirectory() || uncomparedPeers.streamPeers().findAny().isPresent();
     }
 
     /**

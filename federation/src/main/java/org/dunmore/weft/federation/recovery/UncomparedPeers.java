@@ -87,6 +87,13 @@ final class UncomparedPeers {
         saveIfDue();
     }
 
+    /** Makes {@link #hasTimedOut} true. */
+    void forceTimeout() {
+        nextSaveMillis = context.scheduler().getNow();
+        startMillis = nextSaveMillis - TIMEOUT.toMillis();
+        saveIfDue();
+    }
+
     void recordCompared(Peer peer) {
         if (isActive() && comparedNameHashes.add(peer.getNameHash())) {
             nextSaveMillis = context.scheduler().getNow();

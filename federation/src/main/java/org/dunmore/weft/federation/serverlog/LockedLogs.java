@@ -31,6 +31,7 @@ public final class LockedLogs {
 
     private final NodeContext context;
     private final PreviousLogs previousLogs;
+    private final Runnable unlockListener;
 
     /** Each replica's own header, because an outdated one names an earlier recovery key, or none. */
     private final Map<LogCopy, LogHeader> headers = new HashMap<>();
@@ -41,7 +42,8 @@ public final class LockedLogs {
     private @Nullable Long replacedLogId;
     private long unlockedMillis = Scheduler.DISTANT_PAST;
 
-    LockedLogs(NodeContext context) {
+    LockedLogs(NodeContext context, Runnable unlockListener) {
+        this.unlockListener = unlockListener;
         this.context = context;
         previousLogs = new PreviousLogs(context.store());
         replacedLogId = context.store().findReplacedLogId();
@@ -65,7 +67,10 @@ public final class LockedLogs {
         boolean unlocked = streamLockedHeaders()
                 .sorted(Comparator.comparingInt(header -> -header.certificate().generation()))
                 .anyMatch(header -> previousLogs.unlockLog(header, recoveryKey));
-        unlockedMillis = unlocked ? context.scheduler().getNow() : unlockedMillis;
+        if (unlocked) {
+            unlockedMillis = context.scheduler().getNow();
+            unlockListener.run();
+        }
         return unlocked;
     }
 

@@ -152,6 +152,18 @@ final class Replica {
         return heldLogAtFirstContact && (includesChunks ? chunksMerged : rowsMerged);
     }
 
+    boolean heldLogAtFirstContact() {
+        return heldLogAtFirstContact;
+    }
+
+    /** Returns whether the peer stores no logs, or has listed them in this run and their rows and room chunks are merged. */
+    boolean hasAnswered() {
+        Connection connection = peer.getConnection();
+        return firstContactMillis == Scheduler.NEVER
+                ? connection != null && connection.lacksFeature(LogMessage.FEATURE)
+                : isMergedUpTo(RecordId.FIRST_UPLOAD_CHUNK);
+    }
+
     /** Returns whether the first merge in this run is incomplete: that of the rows, or with {@code includesChunks} of the rooms too. */
     boolean isReturning(boolean includesChunks) {
         return heldLogAtFirstContact && !hasReturned(includesChunks) && scheduler.getNow() >= pausedUntilMillis;

@@ -11,7 +11,7 @@ import org.dunmore.weft.federation.peer.Peer;
 
 /**
  * The peers that have received the whole log, as rows of that log. A replica is <em>complete</em> if the log lacked nothing
- * at that time. After a loss, one complete replica ends the search for others.
+ * at that time.
  */
 final class ReplicaRoster {
     private final ReplicatedStore store;
@@ -25,6 +25,10 @@ final class ReplicaRoster {
 
     List<String> listNames() {
         return List.copyOf(completenessByName.keySet());
+    }
+
+    List<String> listCompleteNames() {
+        return listNames().stream().filter(completenessByName::get).toList();
     }
 
     boolean containsPeer(Peer peer) {

@@ -1,10 +1,12 @@
 package org.dunmore.weft.federation.serverlog;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -67,6 +69,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private final Set<RecordId> deferredIds = new HashSet<>();
     private final Alarm deferralAlarm;
     private final ReplicaRoster roster;
+    private final LogCompleteness completeness;
+    private final List<Runnable> completionListeners = new ArrayList<>();
     private final ReplicaSelector selector;
     private final LockedLogs lockedLogs;
     private final RoomArchive archive;
@@ -83,9 +87,11 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     private Peer lastSource;
     private boolean started;
 
-    // Whether a complete replica has returned all its rows, and also all its room chunks.
+    /** Whether a complete replica has returned all its rows in this run. */
     private boolean recovered;
-    private boolean recoveredRooms;
+
+    /** Whether the {@link #completionListeners} have run since {@link #mayLackRows} last held. */
+    private boolean hasReportedCompletion;
 
     private boolean mergingInbox;
     private long firstDeliveryMillis = Scheduler.NEVER;
@@ -101,7 +107,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         store = context.store();
         roster = new ReplicaRoster(store);
         selector = new ReplicaSelector(context, peers.getDirectory(), replicas);
-        lockedLogs = new LockedLogs(context);
+        completeness = new LogCompleteness(context, peers.getDirectory(), recovery, roster);
+        lockedLogs = new LockedLogs(context, recovery::suspectLoss);
         archive = new RoomArchive(context, peers::isStorageAvailable, replicator, this::detectReturnedEvents);
         uploadBudget = new UploadBudget(context, replicas.values(), replicator::getLastBulkMillis);
         lastSource = peers.getDirectory().getPeer(context.getServerName());
@@ -118,7 +125,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     public void startReplication() {
         started = true;
         store.getIndex().setChangeListener(this::handleChange);
-        recovery.setServerLogPredicate(() -> hasUnreturnedRecords() || archive.isImporting() || mergingInbox);
+        recovery.setServerLogPredicates(this::isReturning, this::mayLackRows);
+        recovery.setLossListener(alarm::wakeNow);
         store.setLossPredicate(() -> recovery.isLossSuspected() && !isVerified());
         archive.startArchiving();
         mergeInbox();
@@ -156,6 +164,8 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                         .toList(),
                 store.hasRecoveryKey(),
                 lockedLogs.listGenerations(),
+                !mayLackRows(),
+                completeness.listAwaitedNames(),
                 selector.listUnsupportedNames());
     }
 
@@ -182,17 +192,20 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
 
     @Override
     public boolean mayLackRows() {
-        return lockedLogs.hasLockedLog()
-                || (!recovered
-                        && (isSearching()
-                                || awaitsFirstPeer()
-                                || recovery.mayLackEvents(null)
-                                || hasUnreturnedRecords()));
+        if (completeness.isIncomplete()) {
+            return !completeness.hasAllAnswers() || hasUnreturnedRecords() || !areRoomsReady();
+        }
+        return lockedLogs.hasLockedLog() || (!recovery.isLossSuspected() && isSearching());
+    }
+
+    @Override
+    public void addCompletionListener(Runnable listener) {
+        completionListeners.add(listener);
     }
 
     @Override
     public boolean isVerified() {
-        return recovered && !recovery.mayLackEvents(null);
+        return recovered && !mayLackRows() && !recovery.mayLackEvents(null);
     }
 
     @Override
@@ -208,8 +221,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
     @Override
     public boolean hasUnreturnedRecords() {
         return lockedLogs.hasLockedLog()
-                || (!recoveredRooms
-                        && recovery.isLossSuspected()
+                || (completeness.isIncomplete()
                         && replicas.values().stream()
                                 .anyMatch(replica -> replica.isReturning(true)
                                         && scheduler.getNow() - getLastEvidenceMillis(replica)
@@ -245,6 +257,15 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         }
     }
 
+    private boolean isReturning() {
+        return hasUnreturnedRecords()
+                || archive.isImporting()
+                || mergingInbox
+                || completeness.listAwaitedNames().stream()
+                        .map(peers.getDirectory()::findPeer)
+                        .anyMatch(peer -> peer != null && peer.isConnected());
+    }
+
     private void detectReturnedEvents(RoomId roomId) {
         recovery.detectReturnedEvents(lastSource, roomId);
     }
@@ -278,13 +299,6 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
         if (started) {
             alarm.wakeAfter(delayMillis);
         }
-    }
-
-    /** An empty disk without seeds learns of its wipe only when a peer dials it. */
-    private boolean awaitsFirstPeer() {
-        return store.getIndex().getRecordCount() == 0
-                && peers.getDirectory().getPeers().size() == 1
-                && scheduler.getNow() < startMillis + MAX_WAIT_MILLIS;
     }
 
     /** A replica reports itself on each new connection, before it answers the comparison of rooms. */
@@ -334,6 +348,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 .map(peers.getDirectory()::findPeer)
                 .filter(Objects::nonNull)
                 .forEach(this::openReplica);
+        contactAwaitedPeers();
         boolean selectionDue =
                 now >= nextSelectionMillis || streamSelected().findAny().isEmpty();
         boolean selects = selectionDue && areRowsReady();
@@ -350,10 +365,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                     && uncomparedReplicaNames.contains(replica.peer.getName())) {
                 uncomparedReplicaNames.clear();
             }
-            if (roster.isComplete(replica.peer)) {
-                recovered |= replica.hasReturned(false);
-                recoveredRooms |= replica.hasReturned(true);
-            }
+            recovered |= roster.isComplete(replica.peer) && replica.hasReturned(false);
             if (replica.hasWork()
                     && (replica.peer.isConnected() || replica.isSelected() || roster.containsPeer(replica.peer))
                     && selector.isEligible(replica.peer)) {
@@ -361,12 +373,37 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
                 requestConnection(replica.peer);
             }
         }
+        updateCompleteness();
         updateRoster();
         lockedLogs.reviewLogs(
-                now - startMillis,
-                recovery.isLossSuspected(),
-                isVerified() && recoveredRooms && !uploadBudget.areUploadsReturning());
-        alarm.wakeAfter(busy ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+                now - startMillis, recovery.isLossSuspected(), isVerified() && !uploadBudget.areUploadsReturning());
+        alarm.wakeAfter(busy || !hasReportedCompletion ? BUSY_INTERVAL_MILLIS : IDLE_INTERVAL_MILLIS);
+    }
+
+    /** The comparison of rooms dials the servers that it awaits, but it accepts a bundle, which carries no log. */
+    private void contactAwaitedPeers() {
+        for (String name : completeness.listAwaitedNames()) {
+            Peer peer = peers.getDirectory().findPeer(name);
+            if (peer != null && peer.isConnected()) {
+                openReplica(peer);
+            } else if (peer != null && !recovery.isUncompared(peer)) {
+                requestConnection(peer);
+            }
+        }
+    }
+
+    private void updateCompleteness() {
+        if (completeness.isIncomplete()) {
+            completeness.recordAnswers(replicas.values());
+            if (!mayLackRows()) {
+                completeness.recordComplete();
+            }
+        }
+        boolean isReportDue = !hasReportedCompletion;
+        hasReportedCompletion = !mayLackRows();
+        if (isReportDue && hasReportedCompletion) {
+            completionListeners.forEach(Runnable::run);
+        }
     }
 
     private void selectReplicas() {
@@ -430,7 +467,7 @@ public final class ServerLog implements ServerLogGate, SalvageImporter.Archive {
             }
             firstDeliveryMillis = Math.min(firstDeliveryMillis, scheduler.getNow());
             // A chunk may be one that this server has deleted. Its import shows whether events were lost.
-            if (!LogRecord.isChunk(record.key()) && !recovery.isLossSuspected()) {
+            if (!LogRecord.isChunk(record.key()) && !completeness.isIncomplete()) {
                 recovery.suspectLoss();
             }
             return true;

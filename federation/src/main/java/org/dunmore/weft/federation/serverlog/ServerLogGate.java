@@ -8,8 +8,15 @@ public interface ServerLogGate {
     /** The same for the rooms that have no other server. */
     boolean areRoomsReady();
 
-    /** Returns whether rows may be lost, and no replica has returned them. This can hold for days, so only a denial may depend on it. */
+    /**
+     * Returns whether a replica may hold rows or rooms that this disk has lost: a row that is absent may exist, and one that
+     * is present may be outdated. This survives restarts and can hold for days, so a denial, a deletion or a move must wait
+     * for its end, but no send or delivery.
+     */
     boolean mayLackRows();
+
+    /** Registers a callback for each end of {@link #mayLackRows}. It also runs once after a start at which that is false. */
+    void addCompletionListener(Runnable listener);
 
     /** Returns whether this disk has been compared with a complete replica since the start, and nothing can still return. */
     boolean isVerified();

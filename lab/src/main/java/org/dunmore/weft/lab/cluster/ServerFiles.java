@@ -17,6 +17,7 @@ import org.dunmore.weft.core.crypto.SigningKey;
 import org.dunmore.weft.lab.network.Link;
 import org.dunmore.weft.lab.network.Network;
 import org.dunmore.weft.lab.network.ServerAddresses;
+import org.dunmore.weft.server.config.FirstStartFile;
 import org.dunmore.weft.server.config.PemFiles;
 import org.dunmore.weft.server.config.TextFiles;
 import tools.jackson.databind.node.ObjectNode;
@@ -87,6 +88,7 @@ final class ServerFiles {
             ServerEndpoint endpoint = buildEndpoint(index);
             SigningKey key = SigningKey.fromSeed(deriveSecret("server key " + index));
             PemFiles.writePrivateKey(serverDirectory.resolve("server.key"), key);
+            FirstStartFile.fromKeyFile(serverDirectory.resolve("server.key")).createFile();
             PemFiles.writeCertificate(
                     serverDirectory.resolve("server.crt"),
                     authority

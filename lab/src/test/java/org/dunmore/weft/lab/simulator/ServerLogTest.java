@@ -49,7 +49,9 @@ class ServerLogTest {
 
         assertThat(owner.readRows()).isEqualTo(rows);
         assertThat(owner.readRoomTips()).isEqualTo(tips).containsKey(roomId);
-        assertThat(owner.getLog().mayLackRows()).isFalse();
+        assertThat(owner.getLog().getStatus().awaitedServerNames()).hasSize(2);
+        others.stream().filter(other -> !other.isRunning()).forEach(SimulatedServer::start);
+        simulation.runUntil(() -> !owner.getLog().mayLackRows(), 60_000, () -> "the log is still incomplete");
     }
 
     @Test

@@ -51,6 +51,7 @@ public final class AdminApi {
         api.addRoute("POST", "/server_log/reload_recovery_key", _ -> serverLog.reloadRecoveryKey());
         api.addAsyncRoute("POST", "/server_log/unlock", serverLog.awaitRows(serverLog::unlockLog));
         api.addAsyncRoute("POST", "/server_log/discard", serverLog.awaitRows(_ -> serverLog.discardLogs()));
+        api.addRoute("POST", "/data_loss/accept", _ -> serverLog.acceptDataLoss());
         api.addAsyncRoute("POST", "/withheld_rows/accept", serverLog.awaitRows(_ -> serverLog.acceptWithheldRows()));
         AccountEndpoints accounts = new AccountEndpoints(
                 context.clientApi().getAccounts(),

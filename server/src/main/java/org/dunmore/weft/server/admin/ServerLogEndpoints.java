@@ -3,10 +3,14 @@ package org.dunmore.weft.server.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.serverlog.RecoveryKey;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
 import org.dunmore.weft.federation.serverlog.LockedLogs;
+import org.dunmore.weft.federation.serverlog.ServerLogStatus;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.RecoveryKeyFile;
@@ -70,6 +74,21 @@ record ServerLogEndpoints(AdminContext context) {
         List<Integer> generations = requireLockedGenerations();
         getLockedLogs().discardLogs();
         return Response.fromJson(Map.of("generations", generations));
+    }
+
+    Response acceptDataLoss() {
+        ServerLogStatus status = context.node().getServerLog().getStatus();
+        if (!status.lockedGenerations().isEmpty()) {
+            throw MatrixException.createForbiddenError("the log of key generations " + status.lockedGenerations()
+                    + " is locked; first run \"weft key recover\", or \"weft key recover --discard\"");
+        }
+        RoomRecovery recovery = context.node().getRecovery();
+        Set<String> serverNames = new TreeSet<>(status.awaitedServerNames());
+        serverNames.addAll(recovery.getStatus().uncomparedServerNames());
+        if (!recovery.acceptLoss()) {
+            throw MatrixException.createNotFoundError("the server is not waiting for lost data");
+        }
+        return Response.fromJson(Map.of("servers", serverNames));
     }
 
     Response acceptWithheldRows() {

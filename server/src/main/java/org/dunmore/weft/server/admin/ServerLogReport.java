@@ -18,6 +18,8 @@ public record ServerLogReport(
         List<ReplicaRow> replicas,
         boolean hasRecoveryKey,
         List<Integer> lockedGenerations,
+        boolean complete,
+        List<String> awaitedServers,
         List<String> lockedUserIds,
         List<String> unsupportedServers,
         Map<String, Long> hostedBytes) {
@@ -49,6 +51,8 @@ public record ServerLogReport(
                         .toList(),
                 status.hasRecoveryKey(),
                 status.lockedGenerations(),
+                status.complete(),
+                status.awaitedServerNames(),
                 context.clientApi().getAccounts().listLockedUserIds(),
                 status.unsupportedServerNames(),
                 context.node().getLogHost().getBytesByOwner());
@@ -67,6 +71,8 @@ public record ServerLogReport(
         if (!lockedGenerations.isEmpty()) {
             problems.add("Other servers hold the accounts of key generations " + lockedGenerations
                     + ". Run \"weft key recover\".");
+        } else if (!complete) {
+            problems.add(describeWait());
         }
         if (!lockedUserIds.isEmpty()) {
             problems.add(lockedUserIds.size() + " accounts are locked after a data loss, including "
@@ -93,6 +99,14 @@ public record ServerLogReport(
                     "There is no recovery key, so the accounts would be lost with the server's key. Run \"weft key create-recovery\".");
         }
         return problems;
+    }
+
+    private String describeWait() {
+        return "Accounts may be missing after a data loss, so registrations and unknown logins get status 503. The server waits for "
+                + (awaitedServers.isEmpty()
+                        ? "the records of other servers"
+                        : awaitedServers.size() + " of its peers, including " + truncateNames(awaitedServers))
+                + ", for up to 7 days. Restore contact, revoke the key of a server that is gone, or run \"weft accept-data-loss\".";
     }
 
     private static List<String> truncateNames(List<String> names) {

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dunmore.weft.core.codec.Json;
+import org.dunmore.weft.server.config.FirstStartFile;
 import org.dunmore.weft.server.config.RecoveryKeyFile;
 import org.dunmore.weft.server.config.ServerConfig;
 import org.dunmore.weft.server.config.TextFiles;
@@ -76,6 +77,7 @@ final class InitCommand implements Callable<Integer> {
         new SecureRandom().nextBytes(token);
         TextFiles.createSecret(tokenFile, HexFormat.of().formatHex(token) + "\n");
         TextFiles.createPublic(configFile, configText);
+        FirstStartFile.fromKeyFile(config.keyFile()).createFile();
         spec.commandLine().getOut().println("Put the server.crt and root.crt that you get back beside " + configFile);
         recoveryFile.createKey(spec.commandLine().getOut());
         return 0;

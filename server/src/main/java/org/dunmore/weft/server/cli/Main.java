@@ -31,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             DataCommand.Verify.class,
             DataCommand.AcceptWithheldRows.class,
+            AcceptDataLossCommand.class,
             BundleCommand.class,
             EraseCommand.class,
             OverviewCommand.class,

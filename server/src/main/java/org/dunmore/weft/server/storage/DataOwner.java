@@ -18,6 +18,11 @@ public final class DataOwner {
         return owner != null && !Arrays.equals(owner, restored.get(Table.DATA_OWNER.createKey()));
     }
 
+    /** Returns false if no server has ever started on {@code store}. */
+    public static boolean isClaimed(KeyValueStore store) {
+        return store.get(Table.DATA_OWNER.createKey()) != null;
+    }
+
     /** Records the owner in an empty store. Throws {@link ConfigException} if the store has another owner. */
     public static void claimStore(KeyValueStore store, String serverName, TrustRoot trustRoot) {
         byte[] key = Table.DATA_OWNER.createKey();

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.serverlog.LogInbox;
 import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.federation.recovery.DataLoss;
 import org.dunmore.weft.server.client.ApiFixture.User;
 import org.dunmore.weft.server.config.ServerConfig.Registration;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,12 +137,7 @@ class AccountMergeTest {
     void onlyALoginThatCanStillReturnGetsARetryableError() {
         String lostToken = logIn(lost, OLD_PASSWORD);
         getUser(restored, oldToken).post("/logout", "{}").assertOk();
-        restored.gateway.recovery = new FinishedRecovery() {
-            @Override
-            public boolean mayLackEvents(@Nullable RoomId roomId) {
-                return true;
-            }
-        };
+        restored.gateway.mayLackRows = true;
 
         getUser(restored, lostToken).get("/account/whoami").assertError(503, "ORG.DUNMORE.WEFT_CATCHING_UP");
         getUser(restored, oldToken).get("/account/whoami").assertError(401, "M_UNKNOWN_TOKEN");

@@ -59,6 +59,7 @@ final class FakeGateway implements RoomGateway {
     boolean logVerified = true;
     boolean mayLackRows;
     final Set<String> unverifiedFileIds = new HashSet<>();
+    final List<Runnable> completionListeners = new ArrayList<>();
     final FakeMailbox mailbox = new FakeMailbox();
     final Map<String, String> advanceBanSenders = new HashMap<>();
     int pendingEventCount;
@@ -108,7 +109,14 @@ final class FakeGateway implements RoomGateway {
 
             @Override
             public boolean mayLackRows() {
-                return mayLackRows || recovery.mayLackEvents(null) || !recovery.isReady(null);
+                boolean hasLoss =
+                        recovery.isLossSuspected() || recovery.getStatus().recovering();
+                return mayLackRows || (hasLoss && (recovery.mayLackEvents(null) || !recovery.isReady(null)));
+            }
+
+            @Override
+            public void addCompletionListener(Runnable listener) {
+                completionListeners.add(listener);
             }
 
             @Override

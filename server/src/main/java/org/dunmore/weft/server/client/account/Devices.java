@@ -109,8 +109,8 @@ public final class Devices {
         ObjectNode device = getSessionRow(devices, userId, deviceId);
         if (!device.get("token_hash").stringValue().equals(tokenHash)
                 || !isValid(device, getSessionRow(accounts, userId))) {
-            throw createTokenError(
-                    serverLog.hasUnreturnedRecords() || accounts.isWithheld(gateway.getReplicatedStore(), userId));
+            // The token can return before the later version of its device or account.
+            throw createTokenError(true);
         }
         return new Session(userId, deviceId, token.get("number").longValue(), tokenHash, null);
     }

@@ -138,7 +138,6 @@ public final class LoginEndpoints {
                 .thenApply(matches -> {
                     if (!matches
                             && accounts.isAbsentOrWithheld(userId)
-                            && context.gateway().getRecovery().isLossSuspected()
                             && context.gateway().getServerLog().mayLackRows()) {
                         throw ClientErrors.createCatchingUpError("accounts", "retry later");
                     }

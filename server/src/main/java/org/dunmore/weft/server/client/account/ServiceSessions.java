@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Authenticates application services, each of which acts as any of its users with one token. Nothing of a session is stored. */
 public final class ServiceSessions {
-    static final String LOGIN_TYPE = "m.login.application_service";
+    public static final String LOGIN_TYPE = "m.login.application_service";
 
     /** Joins a token's hash, which is in base64, and a user ID to a {@link Session#tokenHash}. */
     private static final char SEPARATOR = ' ';

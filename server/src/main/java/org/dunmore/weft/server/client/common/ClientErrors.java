@@ -8,6 +8,8 @@ import org.dunmore.weft.server.http.MatrixException;
 
 /** Errors that several endpoints share. */
 public final class ClientErrors {
+    public static final String CATCHING_UP = "ORG.DUNMORE.WEFT_CATCHING_UP";
+
     private static final long CATCH_UP_RETRY_MILLIS = 1000;
     private static final long ARCHIVE_RETRY_MILLIS = 5000;
 
@@ -52,7 +54,7 @@ public final class ClientErrors {
     public static MatrixException createCatchingUpError(String subject, String advice) {
         return new MatrixException(
                 503,
-                "ORG.DUNMORE.WEFT_CATCHING_UP",
+                CATCHING_UP,
                 "the server is fetching " + subject + " that its disk lacks from other servers; " + advice,
                 CATCH_UP_RETRY_MILLIS);
     }

@@ -99,11 +99,11 @@ final class BackupEndpoints {
 
     private Response getKeys(Request request, Session session) {
         Backup backup = getBackup(session, request.getQueryParameter(VERSION));
-        if (context.gateway().getServerLog().hasUnreturnedRecords()) {
-            throw ClientErrors.createCatchingUpError("key backups", "retry later");
-        }
         List<String> path = parsePath(request);
         if (path.size() < CHILD_PROPERTIES.size()) {
+            if (context.gateway().getServerLog().mayLackRows()) {
+                throw ClientErrors.createCatchingUpError("key backups", "retry later");
+            }
             return Response.fromChunks("application/json", keys.renderKeys(backup, path));
         }
         JsonNode key = keys.findKey(backup, path);
@@ -173,8 +173,7 @@ final class BackupEndpoints {
 
     /** After a 404, a client creates a new backup, which would hide one that can still return. */
     private MatrixException createAbsenceError(String message) {
-        return context.gateway().getRecovery().isLossSuspected()
-                        && context.gateway().getServerLog().mayLackRows()
+        return context.gateway().getServerLog().mayLackRows()
                 ? ClientErrors.createCatchingUpError("key backups", "retry later")
                 : MatrixException.createNotFoundError(message);
     }

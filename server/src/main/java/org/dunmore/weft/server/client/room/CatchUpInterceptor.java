@@ -15,8 +15,10 @@ import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.federation.recovery.RecoveryGate;
 import org.dunmore.weft.federation.serverlog.ServerLogGate;
 import org.dunmore.weft.server.ServerContext;
+import org.dunmore.weft.server.client.account.ServiceSessions;
 import org.dunmore.weft.server.client.account.SessionRouter;
 import org.dunmore.weft.server.client.common.ClientErrors;
+import org.dunmore.weft.server.client.common.JsonFields;
 import org.dunmore.weft.server.http.MatrixException;
 import org.dunmore.weft.server.http.Request;
 import org.dunmore.weft.server.http.Response;
@@ -76,10 +78,25 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     @Override
     public CompletableFuture<Response> interceptRequest(Request request, Router.AsyncHandler handler) {
         if (serverLog.areRowsReady() || !waitsForAccounts(request)) {
-            return awaitRooms(request, handler);
+            return awaitRecords(request, handler);
         }
         return awaitAccounts(request, serverLog::areRowsReady, "retry later")
-                .thenCompose(_ -> awaitRooms(request, handler));
+                .thenCompose(_ -> awaitRecords(request, handler));
+    }
+
+    /** The log is complete only once its rooms have returned too, so a request that needs it waits for reachable replicas. */
+    private CompletableFuture<Response> awaitRecords(Request request, Router.AsyncHandler handler) {
+        try {
+            return awaitRooms(request, handler);
+        } catch (MatrixException e) {
+            if (!e.getErrorCode().equals(ClientErrors.CATCHING_UP)
+                    || serverLog.areRoomsReady()
+                    || !waitsForAccounts(request)) {
+                throw e;
+            }
+            return awaitAccounts(request, serverLog::areRoomsReady, "retry later")
+                    .thenCompose(_ -> awaitRooms(request, handler));
+        }
     }
 
     /** An upload was authenticated when its head arrived, and its body is discarded unless the handler runs at once. */
@@ -92,19 +109,18 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     private CompletableFuture<Void> awaitAccounts(Request request, BooleanSupplier condition, String advice) {
         String addressId = request.getAddressId(context.config().client().trustedProxies());
         return awaitCondition(addressId, condition, WAIT_TIMEOUT_MILLIS).exceptionally(_ -> {
-            if (recovery.isLossSuspected() || !knowsAllUserIds()) {
+            if (recovery.isLossSuspected() || (serverLog.areRowsReady() && serverLog.mayLackRows())) {
                 throw ClientErrors.createCatchingUpError("accounts", advice);
             }
             return null;
         });
     }
 
-    /** Without a replica, any server that is not yet compared may hold a room that reserves the ID of a lost account. */
-    private boolean knowsAllUserIds() {
-        return !serverLog.mayLackRows()
-                || !(serverLog.hasUnreturnedRecords()
-                        || recovery.getStatus().recovering()
-                        || (recovery.isLossSuspected() && !recovery.isReady(null)));
+    /** A service registers only IDs of its own namespace, and cannot send for a user until it has. */
+    private static boolean isServiceRegistration(Request request) {
+        return request.getMethod().equals("POST")
+                && ServiceSessions.LOGIN_TYPE.equals(
+                        JsonFields.parseBody(request).findString("type"));
     }
 
     private boolean isReady(@Nullable RoomId roomId) {
@@ -112,7 +128,11 @@ public final class CatchUpInterceptor implements Router.Interceptor {
     }
 
     private boolean mayLackEvents(@Nullable RoomId roomId) {
-        return recovery.mayLackEvents(roomId) || (serverLog.hasUnreturnedRecords() && !hasOtherServer(roomId));
+        Room room = roomId == null ? null : context.rooms().findRoom(roomId);
+        return recovery.mayLackEvents(roomId)
+                || (serverLog.mayLackRows()
+                        && !hasOtherServer(roomId)
+                        && !(room != null && recovery.isAuthoredSinceStart(room, 0)));
     }
 
     private boolean hasOtherServer(@Nullable RoomId roomId) {
@@ -125,8 +145,8 @@ public final class CatchUpInterceptor implements Router.Interceptor {
             return handler.handleRequest(request);
         }
         if (getSegment(request, ENDPOINT_INDEX).equals("register")) {
-            return awaitAccounts(
-                            request, this::knowsAllUserIds, "retry later, or ask the server's operator for an account")
+            BooleanSupplier mayRegister = () -> !serverLog.mayLackRows() || isServiceRegistration(request);
+            return awaitAccounts(request, mayRegister, "retry later, or ask the server's operator for an account")
                     .thenCompose(_ -> handler.handleRequest(request));
         }
         RoomId roomId = findRoomId(request);

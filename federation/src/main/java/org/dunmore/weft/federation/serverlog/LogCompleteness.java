@@ -1,0 +1,133 @@
+package org.dunmore.weft.federation.serverlog;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.dunmore.weft.core.codec.ByteReader;
+import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.crypto.ServerCertificate;
+import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.peer.Directory;
+import org.dunmore.weft.federation.peer.Peer;
+import org.dunmore.weft.federation.recovery.RoomRecovery;
+import org.dunmore.weft.federation.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored progress of the server log's return after a known or suspected loss. The log is incomplete until every
+ * unrevoked replica of the merged roster has returned its copy. If the roster has no complete replica, or one of those
+ * holds no copy, any server may hold the latest one, and so every server of the directory must answer.
+ */
+final class LogCompleteness {
+    private static final byte[] KEY = Table.DATA_LOSS.createKey(3);
+
+    private final NodeContext context;
+    private final Directory directory;
+    private final RoomRecovery recovery;
+    private final ReplicaRoster roster;
+
+    /** The servers that have answered over a connection: true if they returned a log, and false if they held none. */
+    private final Map<String, Boolean> heldLogByName = new TreeMap<>();
+
+    /** The loss to which the other fields refer. */
+    private @Nullable Long lossId;
+
+    private boolean complete;
+
+    LogCompleteness(NodeContext context, Directory directory, RoomRecovery recovery, ReplicaRoster roster) {
+        this.context = context;
+        this.directory = directory;
+        this.recovery = recovery;
+        this.roster = roster;
+        byte[] value = context.store().get(KEY);
+        // A restored backup may hold the progress after an earlier loss.
+        if (value != null && Objects.equals(recovery.findLossId(), ByteReader.getLong(value, 0))) {
+            ByteReader in = new ByteReader(value);
+            lossId = in.readLong();
+            complete = in.readBoolean();
+            while (in.getRemaining() > 0) {
+                heldLogByName.put(in.readTrustedString(), in.readBoolean());
+            }
+        }
+    }
+
+    /** Returns whether {@link #recordComplete} has not been called since the latest loss. */
+    boolean isIncomplete() {
+        return recovery.findLossId() != null && !(complete && isCurrent());
+    }
+
+    /** Returns whether all awaited servers have answered, or the wait for them has timed out. */
+    boolean hasAllAnswers() {
+        return recovery.hasTimedOut()
+                || (isCurrent()
+                        && (trustsRoster() || !recovery.awaitsDirectory())
+                        && streamAwaitedNames().findAny().isEmpty());
+    }
+
+    List<String> listAwaitedNames() {
+        return isIncomplete() && !recovery.hasTimedOut()
+                ? streamAwaitedNames().distinct().sorted().toList()
+                : List.of();
+    }
+
+    /** Stores the answers of {@code replicas}. Call it only while {@link #isIncomplete}. */
+    void recordAnswers(Iterable<Replica> replicas) {
+        if (!isCurrent()) {
+            // A server that held no log may since have received an incomplete one.
+            heldLogByName.values().removeIf(heldLog -> heldLog || complete);
+            lossId = recovery.findLossId();
+            complete = false;
+        }
+        for (Replica replica : replicas) {
+            if (!heldLogByName.containsKey(replica.peer.getName()) && replica.hasAnswered()) {
+                heldLogByName.put(replica.peer.getName(), replica.heldLogAtFirstContact());
+            }
+        }
+        storeProgress();
+    }
+
+    void recordComplete() {
+        complete = true;
+        storeProgress();
+    }
+
+    private boolean isCurrent() {
+        return Objects.equals(lossId, recovery.findLossId());
+    }
+
+    private boolean trustsRoster() {
+        List<String> names = roster.listCompleteNames().stream()
+                .filter(name -> !isRevoked(name))
+                .toList();
+        return !names.isEmpty() && names.stream().allMatch(name -> heldLogByName.getOrDefault(name, true));
+    }
+
+    private Stream<String> streamAwaitedNames() {
+        Stream<String> otherNames = trustsRoster()
+                ? Stream.empty()
+                : directory.getPeers().stream()
+                        .map(Peer::getName)
+                        .filter(name -> directory.findCertificate(name) != null);
+        return Stream.concat(roster.listNames().stream(), otherNames)
+                .filter(name ->
+                        !heldLogByName.containsKey(name) && !name.equals(context.getServerName()) && !isRevoked(name));
+    }
+
+    private boolean isRevoked(String name) {
+        ServerCertificate certificate = directory.findCertificate(name);
+        return certificate != null && !directory.isCurrent(certificate);
+    }
+
+    private void storeProgress() {
+        ByteWriter out =
+                new ByteWriter().writeLong(Objects.requireNonNull(lossId)).writeBoolean(complete);
+        heldLogByName.forEach((name, heldLog) -> out.writeString(name).writeBoolean(heldLog));
+        byte[] value = out.toByteArray();
+        if (!Arrays.equals(value, context.store().get(KEY))) {
+            context.store().put(KEY, value);
+        }
+    }
+}

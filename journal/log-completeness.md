@@ -1,0 +1,41 @@
+# One stored state for the completeness of the server log
+
+## Problem
+
+`ServerLog.mayLackRows` was computed from evidence in memory: one replica that the roster called complete, the time of an unlock, and the comparison of rooms.
+An outdated replica, a restart and a bundle each made it false too early. An empty disk that reached no peer was no loss at all. Its callers added conditions of their own, and no two agreed.
+
+## Decision
+
+`LogCompleteness` belongs to the loss ID of the comparison of rooms, and shares its timeout. It stores which servers have answered over a connection, and whether each held a log.
+
+| The merged roster | The log is complete when |
+|---|---|
+| Names a complete, unrevoked replica, and none of those has answered without a log | Every unrevoked server of the roster has returned its rows and rooms |
+| Otherwise | Every unrevoked server of the directory has |
+
+- A replica that has dropped the log was replaced, so the roster is outdated. That is why it widens the search.
+- "Held no log" is stored, because the server may then fill that peer with an incomplete log, which would count as returned after a restart.
+- An unlock, and a row that returns after the end, count as a new suspected loss.
+- Bundles can still end the recovery of rooms. The loss ID then stays until the log is complete.
+- `weft init` writes the file `first-start`, and the first start deletes it. A marker that the first start *writes* would die with the disk.
+- A lone server has nobody to wait for, and a server that was given up need not be revoked. `weft accept-data-loss` ends the wait as its timeout does.
+
+`hasUnreturnedRecords` and `isVerified` remain, for questions that the state does not answer: whether records are in transit now, and whether an undetected rollback is ruled out.
+
+## Cost in availability
+
+While the log is incomplete, these get 503: registrations by clients, unknown tokens, logins of unknown users, whole key backups, unknown aliases and profiles, and invites of unknown local users. No room is deleted.
+Sends, pushes, bridges, known logins and the operator's accounts work.
+
+| Case | Before | Now |
+|---|---|---|
+| A restore, a wipe or a move with all replicas reachable | Until one replica had returned its rows | Until all have returned their rows and rooms |
+| The same with one dead replica | No wait | 7 days of running time, unless the operator revokes its key or accepts the loss |
+| A wipe that reaches no server | Registration worked, and tokens got 401 after 60 s without seeds | Until contact, or the same limits |
+| Only bundles arrive | Until their round trip | The same limits |
+
+## What remains
+
+If the only replica that a roster names was replaced while it was unreachable, and is the only one that answers after the loss, its copy counts as complete until the later replica connects.
+Asking every server would close that gap, but one dead camp would then delay every recovery in the federation.
