@@ -88,7 +88,8 @@ class PushTest {
                 .assertBody("{'rule_id':'a','pattern':'x','actions':['notify'],'default':false,'enabled':true}");
         bo.get(RULES + "override/.m.rule.master/enabled").assertBody("{'enabled':true}");
         JsonNode ruleSet = bo.get("/pushrules/").assertOk();
-        assertThat(ruleSet.at("/global/content").findValuesAsString("rule_id")).containsExactly("d", "c", "a");
+        assertThat(ruleSet.at("/global/content").findValuesAsString("rule_id"))
+                .containsExactly("d", "c", "a", ".m.rule.contains_user_name");
         assertThat(bo.get("/sync?since=" + token).assertOk().at("/account_data/events/0/content"))
                 .isEqualTo(ruleSet);
     }

@@ -68,7 +68,7 @@ record Glob(String pattern) {
     }
 
     /** The specification counts only ASCII, so a keyword also matches in scripts without spaces. */
-    private static boolean isWordCharacter(char character) {
+    static boolean isWordCharacter(char character) {
         return character == '_' || (character <= 'z' && Character.isLetterOrDigit(character));
     }
 

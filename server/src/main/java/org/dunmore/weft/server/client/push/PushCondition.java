@@ -127,14 +127,25 @@ sealed interface PushCondition {
     record ContainsDisplayName() implements PushCondition {
         @Override
         public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            String body = event.getLowerCaseBody();
             return userId != null
+                    && !body.isEmpty()
                     && Glob.containsWords(
-                            event.json()
-                                    .path("content")
-                                    .path("body")
-                                    .stringValue("")
-                                    .toLowerCase(Locale.ROOT),
-                            event.getDisplayName(userId).toLowerCase(Locale.ROOT));
+                            body, event.getDisplayNameAtEvent(userId).toLowerCase(Locale.ROOT));
+        }
+    }
+
+    record ContainsUserName() implements PushCondition {
+        @Override
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return userId != null && Glob.containsWords(event.getLowerCaseBody(), PushEvent.getLocalpart(userId));
+        }
+    }
+
+    record LacksMentions() implements PushCondition {
+        @Override
+        public boolean matchesEvent(PushEvent event, @Nullable String userId) {
+            return !event.hasMentions();
         }
     }
 

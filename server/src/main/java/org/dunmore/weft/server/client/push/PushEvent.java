@@ -1,6 +1,7 @@
 package org.dunmore.weft.server.client.push;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.event.EventBody;
@@ -70,6 +71,32 @@ public record PushEvent(ObjectNode json, @Nullable Room room, int frontierBefore
     /** Returns an empty string if {@code userId} has no name in the room. */
     public String getDisplayName(String userId) {
         return readState(EventTypes.MEMBER, userId, "displayname");
+    }
+
+    /** Returns the name before this event, so that a later change of it moves no highlight. */
+    String getDisplayNameAtEvent(String userId) {
+        StateEvent member = room == null || frontierBefore == StateGraph.EMPTY_FRONTIER
+                ? null
+                : room.getStateGraph().getStateEvent(frontierBefore, EventTypes.MEMBER, userId);
+        return room == null || member == null ? "" : readDisplayName(room, member);
+    }
+
+    static String readDisplayName(Room room, StateEvent member) {
+        return Contents.parseContent(room.getEvent(member.getPosition()).getLocalBody())
+                .path("displayname")
+                .stringValue("");
+    }
+
+    static String getLocalpart(String userId) {
+        return userId.substring(1, Math.max(1, userId.indexOf(':')));
+    }
+
+    String getLowerCaseBody() {
+        return json.path("content").path("body").stringValue("").toLowerCase(Locale.ROOT);
+    }
+
+    boolean hasMentions() {
+        return json.path("content").has("m.mentions");
     }
 
     public String getRoomName() {

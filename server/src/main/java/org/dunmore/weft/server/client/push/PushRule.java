@@ -2,12 +2,20 @@ package org.dunmore.weft.server.client.push;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.dunmore.weft.server.client.common.JsonFields;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.StringNode;
 
 /** An enabled push rule. */
 record PushRule(List<PushCondition> conditions, PushActions actions) {
+    private static final String USER_NAME_RULE_ID = ".m.rule.contains_user_name";
+
+    /** The specification applies these only to an event without {@code m.mentions}. */
+    private static final Set<String> LEGACY_MENTION_RULE_IDS =
+            Set.of(USER_NAME_RULE_ID, ".m.rule.contains_display_name", ".m.rule.roomnotif");
+
     /** Throws {@code MatrixException} for a malformed rule. */
     static PushRule parseRule(RuleKind kind, JsonFields rule) {
         String ruleId = rule.getString(PushRules.RULE_ID);
@@ -18,14 +26,21 @@ record PushRule(List<PushCondition> conditions, PushActions actions) {
                         // The first count of a room's members reads its whole state.
                         .sorted(Comparator.comparing(condition -> condition instanceof PushCondition.MemberCount))
                         .toList();
-            case CONTENT -> List.of(PushCondition.parseMatch("content.body", rule.getString("pattern")));
+            case CONTENT ->
+                List.of(
+                        ruleId.equals(USER_NAME_RULE_ID)
+                                ? new PushCondition.ContainsUserName()
+                                : PushCondition.parseMatch("content.body", rule.getString("pattern")));
             case ROOM -> List.of(PushCondition.parseMatch("room_id", ruleId));
             case SENDER ->
                 List.of(new PushCondition.HasValue(
                         PushCondition.Property.parseKey("sender", false), StringNode.valueOf(ruleId)));
         };
         return new PushRule(
-                conditions,
+                LEGACY_MENTION_RULE_IDS.contains(ruleId)
+                        ? Stream.concat(Stream.of(new PushCondition.LacksMentions()), conditions.stream())
+                                .toList()
+                        : conditions,
                 PushActions.parseActions(
                         rule.requireProperty("actions").object().get("actions")));
     }

@@ -27,11 +27,13 @@ public final class PushRules {
     public static final String EVENT_TYPE = "m.push_rules";
     public static final String RULE_ID = "rule_id";
 
+    private static final String LOCALPART_PLACEHOLDER = "\"$LOCALPART\"";
     private static final String PREDEFINED_JSON = readPredefinedJson();
     private static final PushRule MUTE_RULE = new PushRule(List.of(), PushActions.NONE);
     private static final List<PushRule> PREDEFINED_RULES = parseRules(JsonFields.createObject(), RuleKind.values());
     private static final List<PushRule> MENTION_RULES = Stream.concat(
-                    parseRules(JsonFields.createObject(), RuleKind.OVERRIDE).stream(), Stream.of(MUTE_RULE))
+                    parseRules(JsonFields.createObject(), RuleKind.OVERRIDE, RuleKind.CONTENT).stream(),
+                    Stream.of(MUTE_RULE))
             .toList();
     private static final List<PushCondition.NamesUser> USER_CONDITIONS = PREDEFINED_RULES.stream()
             .flatMap(rule -> rule.conditions().stream())
@@ -65,9 +67,10 @@ public final class PushRules {
         return streamPosition;
     }
 
-    /** Returns the number of conditions other than those on the room. */
+    /** Returns the number of conditions other than those on the room, and those of the predefined rules for names. */
     public int countEventConditions() {
         return (int) rules.stream()
+                .filter(rule -> !rule.conditions().contains(new PushCondition.LacksMentions()))
                 .flatMap(rule -> rule.conditions().stream())
                 .filter(condition -> !(condition instanceof PushCondition.InRoom))
                 .count();
@@ -81,8 +84,9 @@ public final class PushRules {
 
     /** Returns the predefined rules with {@code changes} applied, as clients read them. */
     public static ObjectNode renderRuleSet(ObjectNode changes, String userId) {
-        ObjectNode ruleSet = (ObjectNode) Json.MAPPER.readTree(PREDEFINED_JSON.replace(
-                '"' + PushCondition.USER_PLACEHOLDER + '"', Json.MAPPER.writeValueAsString(userId)));
+        ObjectNode ruleSet = (ObjectNode) Json.MAPPER.readTree(PREDEFINED_JSON
+                .replace('"' + PushCondition.USER_PLACEHOLDER + '"', Json.MAPPER.writeValueAsString(userId))
+                .replace(LOCALPART_PLACEHOLDER, Json.MAPPER.writeValueAsString(PushEvent.getLocalpart(userId))));
         for (RuleKind kind : RuleKind.values()) {
             ArrayNode rules = ruleSet.withArrayProperty(kind.getJsonName());
             // Only the master rule precedes the user's own.
@@ -112,8 +116,10 @@ public final class PushRules {
     }
 
     /** Returns the users whose predefined outcome for {@code event} may exceed that of everyone else, with repetitions. */
-    public static Stream<String> streamNamedUsers(PushEvent event) {
-        return USER_CONDITIONS.stream().flatMap(condition -> condition.streamNamedUsers(event));
+    public static Stream<String> streamNamedUsers(PushEvent event, LocalNames names) {
+        return Stream.concat(
+                USER_CONDITIONS.stream().flatMap(condition -> condition.streamNamedUsers(event)),
+                event.hasMentions() ? Stream.empty() : names.listCandidates(event).stream());
     }
 
     /** Adds to {@code changes} a copy for {@code successorId} of each rule whose ID is {@code roomId}, and returns whether it added any. */

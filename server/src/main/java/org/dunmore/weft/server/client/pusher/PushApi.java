@@ -40,7 +40,8 @@ public final class PushApi {
                                 sender,
                                 invites,
                                 gaps,
-                                new SkippedEvents(context.store())));
+                                new SkippedEvents(context.store()),
+                                messageIndexes));
         context.eventLoop().execute(() -> {
             sender.resumeQueues();
             invites.startScanning();

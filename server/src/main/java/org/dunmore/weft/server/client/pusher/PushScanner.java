@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.dunmore.weft.core.auth.Membership;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
@@ -16,6 +17,7 @@ import org.dunmore.weft.server.client.common.LruMap;
 import org.dunmore.weft.server.client.common.WorkQueue;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.render.TimelineServices;
+import org.dunmore.weft.server.client.unread.MessageIndex;
 import org.dunmore.weft.server.feed.FeedConsumer;
 
 /** Finds, for each user with a pusher, the highlights and the last other notifying event among a room's new events. */
@@ -32,6 +34,7 @@ final class PushScanner implements FeedConsumer {
     private final RoomGaps gaps;
     private final LiveEvents liveEvents;
     private final SkippedEvents skippedEvents;
+    private final Function<Room, MessageIndex> messageIndexes;
     private final Map<RoomId, Members> membersByRoom = new LruMap<>(MAX_CACHED_ROOMS);
 
     /**
@@ -47,7 +50,9 @@ final class PushScanner implements FeedConsumer {
             PushSender sender,
             InviteScanner invites,
             RoomGaps gaps,
-            SkippedEvents skippedEvents) {
+            SkippedEvents skippedEvents,
+            Function<Room, MessageIndex> messageIndexes) {
+        this.messageIndexes = messageIndexes;
         this.skippedEvents = skippedEvents;
         this.timeline = timeline;
         this.serverLog = serverLog;
@@ -96,7 +101,7 @@ final class PushScanner implements FeedConsumer {
         IntList textPositions = new IntArrayList();
         while (position < sliceEndPosition) {
             // Without custom rules, plain text is no highlight, so only the last one needs to be parsed.
-            boolean isText = room.getEvent(position).isFlatText();
+            boolean isText = isPlainText(room, position);
             if (isText) {
                 textPositions.add(position);
             }
@@ -153,13 +158,17 @@ final class PushScanner implements FeedConsumer {
         int scannedCount = 0;
         do {
             int position = positions.getInt(scannedCount++);
-            offerEvent(view, position, room.getEvent(position).isFlatText() ? customRecipients : recipients);
+            offerEvent(view, position, isPlainText(room, position) ? customRecipients : recipients);
         } while (scannedCount < positions.size() && System.nanoTime() - deadlineNanos < 0);
         liveEvents.returnPositions(room, positions.subList(scannedCount, positions.size()));
         for (Recipient recipient : recipients) {
             liveEvents.getNotifiedPositions(room).addAll(recipient.retainHighlights());
             recipient.queueNotifications(sender, invites);
         }
+    }
+
+    private boolean isPlainText(Room room, int position) {
+        return messageIndexes.apply(room).isPlainText(room.getEvent(position));
     }
 
     private List<Recipient> createRecipients(RoomView view, List<String> userIds) {

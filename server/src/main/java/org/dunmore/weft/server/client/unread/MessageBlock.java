@@ -17,8 +17,8 @@ public final class MessageBlock {
     static final int ALL_USERS = 1 << 30;
     static final int HIGHLIGHT_FLAG = 1 << 29;
 
-    /** Part of the stored hash, so that a block of other counting rules is built again. Data format 6 had 0. */
-    private static final long RULES_VERSION = 1;
+    /** Part of the stored hash, so that a block of other counting rules is built again. Data format 6 had 0, and format 7 had 1. */
+    private static final long RULES_VERSION = 2;
 
     private static final int OVERHEAD_BYTES = 512;
     private static final int ENTRY_BYTES = 16;

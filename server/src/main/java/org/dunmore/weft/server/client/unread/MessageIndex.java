@@ -26,6 +26,7 @@ import org.dunmore.weft.core.view.Relation;
 import org.dunmore.weft.core.view.RoomView;
 import org.dunmore.weft.core.view.ShownEvent;
 import org.dunmore.weft.core.view.ViewDependencies;
+import org.dunmore.weft.server.client.push.LocalNames;
 import org.dunmore.weft.server.client.push.PushEvent;
 import org.dunmore.weft.server.client.push.PushRules;
 import org.dunmore.weft.server.client.render.ReadMarker;
@@ -48,6 +49,7 @@ public final class MessageIndex {
     private final Room room;
     private final String serverName;
     private final RedactedMessages redactedMessages;
+    private final LocalNames names;
     private RoomState hashedState = RoomState.EMPTY;
     private int hashedFrontier = StateGraph.EMPTY_FRONTIER;
     private long sealHash;
@@ -59,6 +61,7 @@ public final class MessageIndex {
         this.view = view;
         this.serverName = serverName;
         room = view.getRoom();
+        names = new LocalNames(room, serverName);
         redactedMessages = new RedactedMessages(store, view);
     }
 
@@ -179,6 +182,11 @@ public final class MessageIndex {
         });
     }
 
+    /** Returns true only for a flat text that highlights for nobody under the predefined rules. */
+    public boolean isPlainText(StoredEvent event) {
+        return event.isFlatText() && !names.mayMention(event.getLocalBody().content());
+    }
+
     private boolean isFull(int blockIndex) {
         return blockIndex < room.getLength() / MessageBlock.CAPACITY;
     }
@@ -189,8 +197,8 @@ public final class MessageIndex {
             return 0;
         }
         boolean isLocal = room.getOrigin(event).getCertificate().name().equals(serverName);
-        // Nearly all of a gap takes this path, which copies no content.
-        if (!isLocal && block.sealHash == 0 && event.isFlatText() && !view.isRedactionTarget(event)) {
+        // Nearly all of a gap takes this path, which parses no content.
+        if (!isLocal && block.sealHash == 0 && isPlainText(event) && !view.isRedactionTarget(event)) {
             block.messages.set(block.length);
             return 0;
         }
@@ -201,6 +209,7 @@ public final class MessageIndex {
                 && isMessageType(body.type())
                 && body.erasure() == null
                 && OrdinaryContent.isOrdinary(body.content())
+                && !names.mayMention(body.content())
                 && !view.isRedactionTarget(event)) {
             block.messages.set(block.length);
             if (isLocal) {
@@ -252,7 +261,7 @@ public final class MessageIndex {
             return IntList.of(MessageBlock.ALL_USERS | MessageBlock.HIGHLIGHT_FLAG);
         }
         IntList mentions = new IntArrayList(0);
-        PushRules.streamNamedUsers(event)
+        PushRules.streamNamedUsers(event, names)
                 .filter(userId -> Identifiers.isUserOfServer(userId, serverName)
                         && room.getStateGraph().namesUser(userId))
                 .distinct()
