@@ -12,9 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -374,7 +377,30 @@ public final class LogSalvage implements RowContext {
         return SalvagedEvent.matchesId(event, codec);
     }
 
-    private EventId getId(int position) {
+    public int getRoomNumber() {
+        return roomNumber;
+    }
+
+    /** Returns, for each of {@code positions}, the IDs of the readable events up to it that none of those cites, latest first. */
+    public Map<Integer, List<EventId>> computePrefixHeads(Set<Integer> positions, int maxHeadCount) {
+        Map<Integer, List<EventId>> headsByPosition = new HashMap<>();
+        NavigableMap<Integer, EventId> heads = new TreeMap<>();
+        int next = rows.findNextPosition(0);
+        for (int position : new TreeSet<>(positions)) {
+            for (; next >= 0 && next <= position; next = rows.findNextPosition(next + 1)) {
+                StoredEvent row = requireNonNull(rows.findRow(next));
+                Arrays.stream(row.getParentPositions()).forEach(heads::remove);
+                heads.put(next, row.getId());
+            }
+            headsByPosition.put(
+                    position,
+                    heads.descendingMap().values().stream().limit(maxHeadCount).toList());
+        }
+        return headsByPosition;
+    }
+
+    /** Returns {@link EventId#ZERO} if the row is unreadable. */
+    public EventId getId(int position) {
         StoredEvent row = rows.findRow(position);
         return row == null ? EventId.ZERO : row.getId();
     }

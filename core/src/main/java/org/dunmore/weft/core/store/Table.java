@@ -85,7 +85,7 @@ public enum Table {
     BUNDLE_PULLS(0xC0, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     OUTBOUND_INVITES(0xC1, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
     INVITE_INDEX(0xC2, Kind.DERIVED, Restore.BACKUP, RoomDeletion.LISTENER),
-    INVITE_REPORTS(0xC3, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
+    INVITE_REPORTS(0xC3, Kind.PRIMARY, Restore.MERGE, RoomDeletion.KEEP),
     OWN_DECLINES(0xC4, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     DECLINE_EVENTS(0xC5, Kind.DERIVED, Restore.BACKUP, RoomDeletion.SCAN),
     BUNDLE_ROOMS(0xC6, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
@@ -104,7 +104,7 @@ public enum Table {
     ACCESS_TOKENS(0x52, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     REGISTRATION_TOKENS(0x53, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     COUNTERS(0x54, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
-    TRANSACTIONS(0x55, Kind.DERIVED, Restore.BACKUP, RoomDeletion.SCAN),
+    TRANSACTIONS(0x55, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.SCAN),
     EVENT_TRANSACTIONS(0x56, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     FORGOTTEN_ROOMS(0x57, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     PROFILES(0x58, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
@@ -121,7 +121,7 @@ public enum Table {
     MESSAGE_BLOCKS(0x63, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OUTAGES(0x64, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
     DECLINED_INVITES(0x68, Kind.PRIMARY, Restore.BACKUP, RoomDeletion.KEEP),
-    DEFERRED_LEAVES(0x69, Kind.DERIVED, Restore.MERGE, RoomDeletion.KEEP),
+    DEFERRED_LEAVES(0x69, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     ERASED_THREAD_ROOTS(0x6B, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     SEARCH_FILTERS(0x6C, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
     OMITTED_EVENTS(0x70, Kind.DERIVED, Restore.BACKUP, RoomDeletion.PREFIX),
@@ -180,6 +180,7 @@ public enum Table {
     CREATED_ROOMS(0xD6, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     TAG_SECRETS(0xD7, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.KEEP),
     SALVAGED_CITATIONS(0xD8, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
+    SALVAGED_TRANSACTIONS(0xD9, Kind.PRIMARY, Restore.ADD, RoomDeletion.LISTENER),
 
     // Disk space: 0xDA-0xDF
     DISK_SAMPLES(0xDA, Kind.DERIVED, Restore.BACKUP, RoomDeletion.KEEP),
@@ -194,7 +195,7 @@ public enum Table {
     OWN_RECEIPTS(0xF7, Kind.REPLICATED, Restore.SERVER_LOG, RoomDeletion.LISTENER),
 
     // Media: 0x80-0x87, 0x9E-0x9F
-    MEDIA_CITATIONS(0x80, Kind.DERIVED, Restore.BACKUP, RoomDeletion.SCAN),
+    MEDIA_CITATIONS(0x80, Kind.SALVAGED, Restore.SALVAGE, RoomDeletion.SCAN),
     MEDIA_DELETIONS(0x81, Kind.PRIMARY, Restore.ADD, RoomDeletion.KEEP),
     MEDIA_UPLOADS(0x82, Kind.PRIMARY, Restore.MERGE, RoomDeletion.KEEP),
     /** A restore updates these totals with {@link #MEDIA_UPLOADS}. */

@@ -20,7 +20,7 @@ class TableTest {
             // A direct write would bypass the index of the server log.
             case REPLICATED -> assertThat(table.getRestore()).isEqualTo(Table.Restore.SERVER_LOG);
             case SALVAGED -> assertThat(table.getRestore()).isIn(Table.Restore.SALVAGE, Table.Restore.MERGE);
-            case DERIVED -> assertThat(table.getRestore()).isIn(Table.Restore.BACKUP, Table.Restore.MERGE);
+            case DERIVED -> assertThat(table.getRestore()).isEqualTo(Table.Restore.BACKUP);
             case PRIMARY -> assertThat(table.getRestore()).isNotEqualTo(Table.Restore.SALVAGE);
         }
     }

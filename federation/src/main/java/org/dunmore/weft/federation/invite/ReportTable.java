@@ -21,7 +21,7 @@ import org.dunmore.weft.federation.wire.Message.Invite;
 import org.slf4j.LoggerFactory;
 
 /** The {@link StoredReport}s, by user and room, and by source. */
-final class ReportTable {
+public final class ReportTable {
     private static final int USER_ROW = 0;
 
     /** The value is the key of the {@link #USER_ROW}. */
@@ -68,6 +68,19 @@ final class ReportTable {
         store.delete(row.key);
         for (boolean isPending : List.of(true, false)) {
             store.delete(createSourceKey(row.sourceName, isPending, row.number));
+        }
+    }
+
+    /** Adds to the store of a stopped server, {@code target}, the reports of {@code source} that it lacks or has an earlier version of. */
+    public static void mergeReports(KeyValueStore source, KeyValueStore target) {
+        ReportTable table = new ReportTable(target);
+        for (StoredReport report : new ReportTable(source).readReports(startKey(USER_ROW))) {
+            byte[] known = target.get(createUserKey(report));
+            if (known == null || StoredReport.PRECEDENCE.compare(report, StoredReport.decode(known)) > 0) {
+                table.putReport(new StoredReport(
+                        report.sourceName(), table.getNextNumber(), report.isImported(), report.report()));
+                target.commitWritesIfLarge();
+            }
         }
     }
 

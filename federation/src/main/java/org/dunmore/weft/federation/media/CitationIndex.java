@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.crypto.Sha256;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -24,7 +25,7 @@ final class CitationIndex {
     private static final int MAX_SCANNED_COUNT = 256;
 
     private static final byte[] UNVERIFIED = {0};
-    private static final byte[] VERIFIED = {1};
+    static final byte[] VERIFIED = {1};
 
     private final KeyValueStore store;
     private final RoomRegistry rooms;
@@ -36,6 +37,9 @@ final class CitationIndex {
 
     void putCitation(Citation citation, boolean verified) {
         store.put(createKey(citation), verified ? VERIFIED : UNVERIFIED);
+        if (verified && hasSalvagedVerification(citation)) {
+            store.delete(createEventKey(Table.SALVAGED_CITATIONS, citation));
+        }
     }
 
     void deleteCitation(Citation citation) {
@@ -52,11 +56,23 @@ final class CitationIndex {
         return store.get(createForwardKey(citation)) != null;
     }
 
+    /** Returns whether the citation was verified in a store that a restore or a rebuild has replaced. */
+    boolean hasSalvagedVerification(Citation citation) {
+        return store.get(createEventKey(Table.SALVAGED_CITATIONS, citation)) != null;
+    }
+
     private static byte[] createForwardKey(Citation citation) {
-        return Table.VERIFIED_FORWARDS
-                .startKey()
-                .writeBytes(citation.mediaId().toBytes())
-                .writeBytes(citation.toReference().eventId().toBytes())
+        return createEventKey(Table.VERIFIED_FORWARDS, citation);
+    }
+
+    private static byte[] createEventKey(Table table, Citation citation) {
+        return createEventKey(table, citation.mediaId(), citation.toReference().eventId());
+    }
+
+    static byte[] createEventKey(Table table, MediaId id, EventId eventId) {
+        return table.startKey()
+                .writeBytes(id.toBytes())
+                .writeBytes(eventId.toBytes())
                 .toByteArray();
     }
 
@@ -142,7 +158,7 @@ final class CitationIndex {
         return createKey(citation.mediaId(), citation.room().getNumber(), citation.position());
     }
 
-    private static byte[] createKey(MediaId id, int roomNumber, int position) {
+    static byte[] createKey(MediaId id, int roomNumber, int position) {
         return Table.MEDIA_CITATIONS
                 .startKey()
                 .writeBytes(id.toBytes())

@@ -79,9 +79,11 @@ final class MediaRights {
                         && markVerified(citation));
     }
 
-    /** Returns whether {@code citation} is the uploader's, or a forward that this server verified before a data loss. */
+    /** Returns whether {@code citation} is the uploader's, or one that this server verified before a data loss. */
     boolean needsNoOriginal(Citation citation) {
-        return isByUploader(citation) || (isLocal(citation) && index.hasVerifiedForward(citation));
+        return isByUploader(citation)
+                || (isLocal(citation) && index.hasVerifiedForward(citation))
+                || index.hasSalvagedVerification(citation);
     }
 
     /** Makes the verified {@code citation} outlast a data loss and its own erasure, as far as either would change a right. */

@@ -51,6 +51,7 @@ public final class ReceiptExchange implements ReceiptGate {
     private final PeerManager peers;
     private final Replicator replicator;
     private final ReceiptStore store;
+    private final OwnReceipts ownReceipts;
     private final ReceiptSender sender;
     private final Alarm sweepAlarm;
 
@@ -66,6 +67,7 @@ public final class ReceiptExchange implements ReceiptGate {
         scheduler = context.scheduler();
         store = new ReceiptStore(context, peers.getDirectory());
         sender = new ReceiptSender(context, this::mayExchange);
+        ownReceipts = new OwnReceipts(context, this::restoreReceipt);
         sweepAlarm = new Alarm(scheduler, this::sweepRooms);
         context.rooms().addDeletionListener(room -> rooms.remove(room.getId()));
         context.rooms().getRooms().stream().filter(store::hasReceipts).forEach(this::getChannels);
@@ -73,8 +75,18 @@ public final class ReceiptExchange implements ReceiptGate {
 
     @Override
     public void publishReceipt(Room room, String subject, List<ReadRange> ranges) {
-        store.signReceipt(room, subject, ranges);
+        ReadReceipt receipt = store.signReceipt(room, subject, ranges);
+        if (receipt.namesUser()) {
+            ownReceipts.storeCopy(room, receipt);
+        }
         getChannels(room).forwardReceipt(subject);
+    }
+
+    private void restoreReceipt(Room room, ReadReceipt receipt) {
+        if (store.restoreOwnReceipt(room, receipt)) {
+            getChannels(room).forwardReceipt(receipt.subject());
+            listener.accept(room, receipt.subject());
+        }
     }
 
     @Override

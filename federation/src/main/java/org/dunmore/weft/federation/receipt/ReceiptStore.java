@@ -124,6 +124,20 @@ final class ReceiptStore {
                 && directory.isCurrent(certificate);
     }
 
+    /** Stores a receipt from the server log unless the stored one is as new, and returns whether it did. */
+    boolean restoreOwnReceipt(Room room, ReadReceipt receipt) {
+        ReadReceipt stored = findReceipt(room, receipt.subject());
+        boolean isLater = stored == null || stored.version() < receipt.version();
+        if (isLater) {
+            // The version stays, so that a later receipt from a peer still wins.
+            writeReceipt(
+                    room,
+                    ReadReceipt.signReceipt(
+                            context.identity(), room.getId(), receipt.subject(), receipt.version(), receipt.ranges()));
+        }
+        return isLater;
+    }
+
     private void writeReceipt(Room room, ReadReceipt receipt) {
         ByteWriter value = new ByteWriter();
         receipt.write(value);

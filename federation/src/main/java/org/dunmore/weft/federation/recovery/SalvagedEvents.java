@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
@@ -19,6 +20,7 @@ import org.dunmore.weft.core.graph.RoomRegistry;
 import org.dunmore.weft.core.graph.SalvagedEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.media.CitationSalvage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,24 +39,31 @@ public final class SalvagedEvents {
      * Stores the readable events of {@code source} that {@code target} lacks, and returns their number. Reports each room with
      * unreadable events.
      *
-     * @param commit is called often, and may make the writes to {@code target} leave the heap
+     * @param roomVisitor converts further rows that name positions in a room's log
      */
     public static long salvageEvents(
-            KeyValueStore source, KeyValueStore target, ServerIdentity identity, long wallMillis, Runnable commit) {
+            KeyValueStore source,
+            KeyValueStore target,
+            ServerIdentity identity,
+            long wallMillis,
+            BiConsumer<RoomId, LogSalvage> roomVisitor) {
         RoomRegistry holders = new RoomRegistry(target, identity, () -> wallMillis);
         List<ServerCertificate> certificates = new ArrayList<>(List.of(identity.certificate()));
         source.scanPrefix(
                 Table.DESCRIPTORS.createKey(),
                 (_, value) -> certificates.add(ServerCertificate.readTrusted(new ByteReader(value))));
+        CitationSalvage citations = new CitationSalvage(source);
         long[] eventCount = {0};
         LogSalvage.forEachRoom(source, certificates, log -> {
             RoomId roomId = log.findRoomId();
             RoomId storedId = roomId != null ? roomId : log.createSubstituteRoomId();
             eventCount[0] += salvageRoom(log, storedId, holders.findRoom(storedId), chunk -> {
                 appendChunk(target, storedId, chunk);
-                commit.run();
+                target.commitWritesIfLarge();
             });
             log.salvageRetention(storedId, target);
+            citations.salvageCitations(log, holders.findRoom(storedId), target);
+            roomVisitor.accept(storedId, log);
             if (roomId == null || log.getUnreadableCount() > 0) {
                 new DamageReport(
                                 wallMillis,
@@ -71,7 +80,7 @@ public final class SalvagedEvents {
         for (RoomId roomId : listRoomIds(source)) {
             for (byte[] key = findNextKey(source, roomId, null); key != null; key = findNextKey(source, roomId, key)) {
                 appendChunk(target, roomId, readChunk(source, key));
-                commit.run();
+                target.commitWritesIfLarge();
             }
         }
         source.copyPrefix(Table.SALVAGED_EXPIRIES.createKey(), target);

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.dunmore.weft.core.codec.ByteReader;
@@ -19,7 +21,6 @@ import org.dunmore.weft.core.codec.MalformedDataException;
 import org.dunmore.weft.core.crypto.Sha256;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Branch;
-import org.dunmore.weft.core.graph.Origin;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -94,6 +95,7 @@ final class TransactionBackup {
     private long nextRowNumber;
     private boolean sendScheduled;
     private boolean hasRecoveredTags;
+    private boolean hasStoredSecret;
 
     TransactionBackup(NodeContext context) {
         this.context = context;
@@ -108,7 +110,41 @@ final class TransactionBackup {
             hasRecoveredTags = true;
             return false;
         });
+        context.store().addListener(Table.TAG_SECRETS, this::unmaskWithReturnedSecret);
         loadUnsentTags();
+    }
+
+    /** Returns the secrets of this server's current and previous keys. */
+    private List<byte[]> listSecrets() {
+        List<byte[]> secrets = new ArrayList<>(List.of(secret));
+        context.store()
+                .scanPrefix(
+                        Table.TAG_SECRETS.createKey(),
+                        (_, value) -> Arrays.equals(value, secret) || secrets.add(value));
+        return secrets;
+    }
+
+    /** Holders can return their tags before the recovery key has opened the log with the secret at {@code secretKey}. */
+    private void unmaskWithReturnedSecret(byte[] secretKey) {
+        byte[] returned = context.store().get(secretKey);
+        if (returned == null || Arrays.equals(returned, secret)) {
+            return;
+        }
+        context.store().streamKeys(Table.RECOVERED_TAGS.createKey()).forEach(key -> {
+            byte[] value = requireNonNull(context.store().get(key));
+            if (value.length == Long.BYTES) {
+                long maskedEvent = ByteReader.getLong(value, 0);
+                storeRecoveredTag(returned, ByteReader.getLong(key, 1) ^ getKeyMask(secret, maskedEvent), maskedEvent);
+            }
+        });
+    }
+
+    /** A further byte in the value marks a row that another secret than the current one has unmasked. */
+    private void storeRecoveredTag(byte[] tagSecret, long maskedKey, long maskedEvent) {
+        context.store()
+                .put(
+                        createKey(maskedKey ^ getKeyMask(tagSecret, maskedEvent)),
+                        Arrays.copyOf(toBytes(maskedEvent), Long.BYTES + (Arrays.equals(tagSecret, secret) ? 0 : 1)));
     }
 
     void setReplicas(Set<Peer> peers) {
@@ -121,9 +157,17 @@ final class TransactionBackup {
 
     /** The tag leaves after the same sync as its event, so that both share a packet. */
     void recordTransaction(Room room, byte[] transaction, StoredEvent event) {
-        ByteBuffer hash = hashWithSecret(transaction);
+        if (!hasStoredSecret) {
+            hasStoredSecret = true;
+            byte[] secretKey =
+                    Table.TAG_SECRETS.createKey(context.identity().certificate().generation());
+            if (context.store().get(secretKey) == null) {
+                context.store().put(secretKey, secret);
+            }
+        }
+        ByteBuffer hash = hashWithSecret(secret, transaction);
         long maskedEvent = abbreviateEvent(event) ^ hash.getLong(Long.BYTES);
-        waitingTags.add(new Tag(room, hash.getLong(0) ^ getKeyMask(maskedEvent), maskedEvent));
+        waitingTags.add(new Tag(room, hash.getLong(0) ^ getKeyMask(secret, maskedEvent), maskedEvent));
         // In the event's batch, so that no crash separates them.
         storeUnsentTag(waitingTags.getLast());
         moveExcessToBacklog(waitingTags, BURST_TAG_COUNT);
@@ -139,18 +183,27 @@ final class TransactionBackup {
 
     @Nullable
     StoredEvent findRecoveredEvent(Room room, byte[] transaction) {
-        Origin origin = context.rooms().findOwnOrigin(room);
-        if (!hasRecoveredTags || origin == null) {
-            return null;
-        }
-        ByteBuffer hash = hashWithSecret(transaction);
+        return !hasRecoveredTags
+                ? null
+                : listSecrets().stream()
+                        .map(candidate -> findTaggedEvent(room, hashWithSecret(candidate, transaction)))
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private @Nullable StoredEvent findTaggedEvent(Room room, ByteBuffer hash) {
         byte[] maskedEvent = context.store().get(createKey(hash.getLong(0)));
         if (maskedEvent == null) {
             return null;
         }
         long abbreviation = new ByteReader(maskedEvent).readLong() ^ hash.getLong(Long.BYTES);
         int sequence = (int) (abbreviation >>> Integer.SIZE);
-        for (Branch branch : origin.getBranches()) {
+        List<Branch> ownBranches = room.getChains().getOrigins().stream()
+                .filter(origin -> origin.getCertificate().name().equals(context.getServerName()))
+                .flatMap(origin -> origin.getBranches().stream())
+                .toList();
+        for (Branch branch : ownBranches) {
             for (int position = room.getChains().findSamplePosition(branch, sequence);
                     position <= branch.getHeadPosition();
                     position++) {
@@ -195,10 +248,11 @@ final class TransactionBackup {
 
     private void storeRecoveredTags(ByteBuffer tags) {
         hasRecoveredTags |= tags.hasRemaining();
+        List<byte[]> secrets = listSecrets();
         while (tags.hasRemaining()) {
             long maskedKey = tags.getLong();
             long maskedEvent = tags.getLong();
-            context.store().put(createKey(maskedKey ^ getKeyMask(maskedEvent)), toBytes(maskedEvent));
+            secrets.forEach(candidate -> storeRecoveredTag(candidate, maskedKey, maskedEvent));
         }
     }
 
@@ -329,19 +383,21 @@ final class TransactionBackup {
 
     private void loadUnsentTags() {
         List<byte[]> orphanKeys = new ArrayList<>();
+        ByteWriter orphanTags = new ByteWriter();
         context.store().scanPrefix(Table.UNSENT_TAGS.createKey(), (key, value) -> {
             long rowNumber = new ByteReader(key, 1, key.length).readLong();
             nextRowNumber = rowNumber + 1;
             ByteReader in = new ByteReader(value);
             Room room = context.rooms().findRoom(in.readInt());
             if (room == null) {
-                storeRecoveredTags(ByteBuffer.wrap(in.readBytes(TransactionTags.TAG_BYTES)));
+                orphanTags.writeBytes(in.readBytes(TransactionTags.TAG_BYTES));
                 return orphanKeys.add(key);
             }
             waitingTags.add(new Tag(room, in.readLong(), in.readLong()));
             rowNumbers.put(waitingTags.getLast(), rowNumber);
             return true;
         });
+        storeRecoveredTags(ByteBuffer.wrap(orphanTags.toByteArray()));
         orphanKeys.forEach(context.store()::delete);
         moveExcessToBacklog(waitingTags, MAX_WAITING_TAGS);
     }
@@ -423,11 +479,11 @@ final class TransactionBackup {
                 : other.getPeer().isShared();
     }
 
-    private long getKeyMask(long maskedEvent) {
-        return hashWithSecret(toBytes(maskedEvent)).getLong();
+    private static long getKeyMask(byte[] secret, long maskedEvent) {
+        return hashWithSecret(secret, toBytes(maskedEvent)).getLong();
     }
 
-    private ByteBuffer hashWithSecret(byte[] bytes) {
+    private static ByteBuffer hashWithSecret(byte[] secret, byte[] bytes) {
         return ByteBuffer.wrap(Sha256.hash(new ByteWriter(secret.length + bytes.length)
                 .writeBytes(secret)
                 .writeBytes(bytes)

@@ -222,7 +222,7 @@ public final class SimulatedServer {
     /** Adds the events of {@code replaced} to the disk, as a rebuild does, or a restore over the previous data. */
     public void salvageEvents(Snapshot replaced) {
         requireStopped();
-        SalvagedEvents.salvageEvents(replaced.store, store, getIdentity(), simulation.getNowMillis(), () -> {});
+        SalvagedEvents.salvageEvents(replaced.store, store, getIdentity(), simulation.getNowMillis(), (_, _) -> {});
     }
 
     public void wipeDisk() {

@@ -90,7 +90,7 @@ class SalvageTest {
         SimulatedServer.Snapshot backup = fixture.getServer(0).takeSnapshot();
         EventId erasureId = fixture.getRoom(0).getEvent(awaitErasureEvent(0, 0)).getId();
         MemoryStore salvaged = new MemoryStore();
-        SalvagedEvents.salvageEvents(getDisk(0), salvaged, fixture.getServer(0).getIdentity(), 0, () -> {});
+        SalvagedEvents.salvageEvents(getDisk(0), salvaged, fixture.getServer(0).getIdentity(), 0, (_, _) -> {});
         List<SalvagedEvent> keptEvents = salvaged.listKeys(Table.SALVAGED_EVENTS.createKey()).stream()
                 .flatMap(key -> SalvagedEvents.readChunk(salvaged, key).stream())
                 .filter(event -> event.event().id().equals(erasureId))

@@ -14,11 +14,11 @@ import org.dunmore.weft.core.serverlog.LogIndex;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.archive.HostedChunks;
+import org.dunmore.weft.federation.invite.ReportTable;
 import org.dunmore.weft.federation.media.ErasedFiles;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.federation.wire.MediaId;
 import org.dunmore.weft.server.client.account.UnverifiedAccounts;
-import org.dunmore.weft.server.client.room.Memberships;
 import org.dunmore.weft.server.config.MediaConfig;
 import org.dunmore.weft.server.media.MediaDirectory;
 import org.dunmore.weft.server.storage.DataOwner;
@@ -97,6 +97,7 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
         KeyValueStore source = new OverlayStore(replaced);
         switch (table) {
             case DESCRIPTORS -> copyDescriptors(source, target, continues);
+            case INVITE_REPORTS -> ReportTable.mergeReports(source, target);
             case MEDIA_UPLOADS -> MediaDirectory.copyUploadEntries(source, target, mediaConfig);
             case HOSTED_CHUNKS -> new HostedChunks(source).copyMissingChunks(restored::applyWrites);
             case HOSTED_LOGS ->
@@ -108,11 +109,6 @@ record ReplacedData(Path directory, Database restored, MediaConfig mediaConfig, 
                                 : replaced.mayLackWrites()
                                         ? HostedLogMerge.Source.INCOMPLETE
                                         : HostedLogMerge.Source.COMPLETE);
-            case DEFERRED_LEAVES -> {
-                if (continues) {
-                    Memberships.copyLeaveCancellations(source, target);
-                }
-            }
             default -> throw new IllegalStateException(table + " declares Restore.MERGE, but has no merge function");
         }
     }

@@ -9,7 +9,6 @@ import java.util.List;
 import org.dunmore.weft.core.crypto.ServerIdentity;
 import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.server.config.ConfigException;
 import org.dunmore.weft.server.config.PartialOutput;
 import org.jspecify.annotations.Nullable;
@@ -109,12 +108,11 @@ public final class DiskRepair {
         }
     }
 
-    /** Applies {@link SalvagedEvents#salvageEvents} to two databases, and copies the receipts. */
+    /** Applies {@link StoreSalvage} to two databases, and returns the number of events that {@code target} lacked. */
     public static long salvageEvents(Database source, Database target, ServerIdentity identity) {
         OverlayStore store = new OverlayStore(target);
-        long eventCount = SalvagedEvents.salvageEvents(
-                new OverlayStore(source), store, identity, System.currentTimeMillis(), store::commitWritesIfLarge);
-        StoreRebuild.salvageReceipts(new OverlayStore(source), store);
+        long eventCount =
+                new StoreSalvage(new OverlayStore(source), store, identity).salvageRows(System.currentTimeMillis());
         store.commitWrites();
         return eventCount;
     }

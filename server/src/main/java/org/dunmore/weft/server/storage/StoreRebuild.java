@@ -14,7 +14,6 @@ import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.recovery.DamageReport;
 import org.dunmore.weft.federation.recovery.DataLoss;
-import org.dunmore.weft.federation.recovery.SalvagedEvents;
 import org.dunmore.weft.federation.serverlog.HostedLogMerge;
 import org.dunmore.weft.server.config.DurableFiles;
 import org.dunmore.weft.server.config.PartialOutput;
@@ -78,23 +77,6 @@ final class StoreRebuild {
         DataDirectories.deleteDirectory(directory.resolve(REPLACED_NAME));
     }
 
-    /** Copies the receipts of {@code source} to {@link Table#SALVAGED_RECEIPTS}, because their positions become invalid. */
-    static void salvageReceipts(KeyValueStore source, OverlayStore target) {
-        // A receipt that still awaits its event is overwritten by a later one with its key.
-        for (Table table : List.of(Table.SALVAGED_RECEIPTS, Table.RECEIPTS)) {
-            source.scanPrefix(table.createKey(), (key, value) -> {
-                target.put(
-                        Table.SALVAGED_RECEIPTS
-                                .startKey()
-                                .writeBytes(key, 1, key.length - 1)
-                                .toByteArray(),
-                        value);
-                target.commitWritesIfLarge();
-                return true;
-            });
-        }
-    }
-
     private static void copyTables(KeyValueStore source, OverlayStore target) {
         for (Table table : Table.values()) {
             if (table.getKind().isCopiedByRebuild()) {
@@ -102,14 +84,13 @@ final class StoreRebuild {
             }
         }
         HostedLogMerge.mergeLogs(source, target, HostedLogMerge.Source.OTHER_LINEAGE);
-        salvageReceipts(source, target);
         target.commitWrites();
     }
 
     private static void copyEvents(
             KeyValueStore source, OverlayStore target, ServerIdentity identity, StorageException damage) {
         long now = System.currentTimeMillis();
-        long eventCount = SalvagedEvents.salvageEvents(source, target, identity, now, target::commitWritesIfLarge);
+        long eventCount = new StoreSalvage(source, target, identity).salvageRows(now);
         new DataLoss(DataLoss.Cause.DAMAGED_STORE, now).writeTo(target);
         new DamageReport(
                         now,

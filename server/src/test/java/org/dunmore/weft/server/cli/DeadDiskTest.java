@@ -1,15 +1,12 @@
 package org.dunmore.weft.server.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -326,42 +323,9 @@ class DeadDiskTest extends FederationFixture {
         alice.sendRequest("POST", "/login", Map.of("type", "m.login.password", "user", username, "password", password));
     }
 
-    private String replaceRecoveryKey() {
-        return runOn("north", "key", "create-recovery", "--replace")
-                .lines()
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private void runRecover(String input) {
-        InputStream standardInput = System.in;
-        System.setIn(new ByteArrayInputStream(input.getBytes(UTF_8)));
-        try {
-            runOn("north", "key", "recover");
-        } finally {
-            System.setIn(standardInput);
-        }
-    }
-
     private void loseDiskAndKey() throws Exception {
         wipeDisk();
         startWithNewKey();
-    }
-
-    private void startWithNewKey() throws Exception {
-        LocalFederation.runCommand("key", "request", "north", "--output", directory.resolve("north/second"));
-        LocalFederation.runCommand(
-                "federation",
-                "sign",
-                "--replace",
-                "--dir",
-                federation.getRootDirectory(),
-                directory.resolve("north/second.csr"));
-        federation.editConfig("north", "\"server.key\"", "\"second.key\"");
-        federation.editConfig("north", "\"server.crt\"", "\"second.crt\"");
-        Files.delete(directory.resolve("north/server.key"));
-        federation.startServer("north");
-        waitUntil(() -> runOn("north", "doctor").contains("weft key recover"));
     }
 
     private void addReplica() throws Exception {

@@ -3,7 +3,9 @@ package org.dunmore.weft.server.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.dunmore.weft.server.cli.LocalFederation.waitUntil;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -73,6 +75,39 @@ abstract class FederationFixture {
 
     void awaitEqualRooms() throws InterruptedException {
         waitUntil(() -> getSummary("north").equals(getSummary("south")));
+    }
+
+    String replaceRecoveryKey() {
+        return runOn("north", "key", "create-recovery", "--replace")
+                .lines()
+                .findFirst()
+                .orElseThrow();
+    }
+
+    void runRecover(String input) {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream(input.getBytes(UTF_8)));
+        try {
+            runOn("north", "key", "recover");
+        } finally {
+            System.setIn(standardInput);
+        }
+    }
+
+    void startWithNewKey() throws Exception {
+        LocalFederation.runCommand("key", "request", "north", "--output", directory.resolve("north/second"));
+        LocalFederation.runCommand(
+                "federation",
+                "sign",
+                "--replace",
+                "--dir",
+                federation.getRootDirectory(),
+                directory.resolve("north/second.csr"));
+        federation.editConfig("north", "\"server.key\"", "\"second.key\"");
+        federation.editConfig("north", "\"server.crt\"", "\"second.crt\"");
+        Files.delete(directory.resolve("north/server.key"));
+        federation.startServer("north");
+        waitUntil(() -> runOn("north", "doctor").contains("weft key recover"));
     }
 
     String getToken() {

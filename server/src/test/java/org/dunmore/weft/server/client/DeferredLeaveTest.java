@@ -14,7 +14,8 @@ import org.dunmore.weft.core.store.MemoryStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.server.client.ApiFixture.User;
-import org.dunmore.weft.server.client.room.Memberships;
+import org.dunmore.weft.server.client.common.JsonFields;
+import org.dunmore.weft.server.client.common.JsonTable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -107,19 +108,14 @@ class DeferredLeaveTest {
         member.joinRoom(roomId).assertOk();
         removeMemberInASplit("kick");
         member.post(roomPath + "/leave", "{}").assertOk();
-        byte[] prefix = Table.DEFERRED_LEAVES.createKey();
-        MemoryStore backup = new MemoryStore();
-        ApiFixture.runOnLoop(() -> south.store.copyPrefix(prefix, backup));
+        MemoryStore backup = copyStore();
         south.gateway.joinOutcome = new CompletableFuture<>();
         CompletableFuture<ApiFixture.Reply> join = member.startRequest("POST", "/join/" + roomId, "{}");
         south.pullFrom(north, roomId);
         ApiFixture.runOnLoop(() -> south.gateway.joinOutcome.complete(null));
         join.join().assertOk();
 
-        ApiFixture.runOnLoop(() -> {
-            Memberships.copyLeaveCancellations(south.store, backup);
-            backup.copyPrefix(prefix, south.store);
-        });
+        restoreBackup(backup);
         healAndRestart();
 
         assertThat(getMembership()).isEqualTo(Membership.JOIN);
@@ -137,6 +133,53 @@ class DeferredLeaveTest {
         healAndRestart();
 
         assertThat(getMembership()).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void restoreKeepsALeaveThatFollowedTheBackup() {
+        member.joinRoom(roomId).assertOk();
+        removeMemberInASplit("kick");
+        MemoryStore backup = copyStore();
+        member.post(roomPath + "/leave", "{}").assertOk();
+
+        restoreBackup(backup);
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(Membership.LEAVE);
+    }
+
+    @Test
+    void leaveOfDataFormat7Holds() {
+        member.joinRoom(roomId).assertOk();
+        removeMemberInASplit("kick");
+        ApiFixture.runOnLoop(() -> new JsonTable(south.store, Table.DEFERRED_LEAVES)
+                .put(
+                        JsonFields.createObject()
+                                .put("user_id", member.id)
+                                .put("room_id", roomId)
+                                .put("room_length", south.getRoom(roomId).getLength()),
+                        member.id,
+                        roomId));
+        healAndRestart();
+
+        assertThat(getMembership()).isEqualTo(Membership.LEAVE);
+    }
+
+    private MemoryStore copyStore() {
+        MemoryStore copy = new MemoryStore();
+        ApiFixture.runOnLoop(() -> ApiFixture.copyStore(south.store, copy));
+        return copy;
+    }
+
+    private void restoreBackup(MemoryStore backup) {
+        ApiFixture.runOnLoop(() -> {
+            south.addReplacedLog(south.store, backup);
+            south.store
+                    .listKeys(new byte[0], new byte[] {-1}, Integer.MAX_VALUE)
+                    .forEach(south.store::delete);
+            ApiFixture.copyStore(backup, south.store);
+            south.restartServer();
+        });
     }
 
     private void removeMemberInASplit(String removal) {

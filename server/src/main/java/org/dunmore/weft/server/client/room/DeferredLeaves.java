@@ -1,10 +1,13 @@
 package org.dunmore.weft.server.client.room;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.dunmore.weft.core.auth.Membership;
@@ -13,7 +16,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.state.StateGraph;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.store.Table;
 import org.dunmore.weft.server.ServerContext;
 import org.dunmore.weft.server.client.common.JsonFields;
@@ -21,6 +23,7 @@ import org.dunmore.weft.server.client.common.JsonTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -31,7 +34,15 @@ final class DeferredLeaves {
     private static final int MAX_REASON_BYTES = 1024;
     private static final int CHECK_PERIOD_SECONDS = 1;
 
-    /** Marks the row of a leave that a join has replaced. No event may show that, so a restore must copy the row. */
+    /** A leave names at most this many memberships of its user, the latest ones. */
+    private static final int MAX_START_COUNT = 64;
+
+    /** Data format 7 stored the length of the log at the request in place of {@link #START_IDS}. */
+    private static final String ROOM_LENGTH = "room_length";
+
+    private static final String START_IDS = "start_ids";
+
+    /** Data format 7 marked the row of a leave that a join had replaced. */
     private static final String CANCELED = "canceled";
 
     private static final Logger LOG = LoggerFactory.getLogger(DeferredLeaves.class);
@@ -42,11 +53,9 @@ final class DeferredLeaves {
     private final JsonTable table;
     private final Map<RoomId, RoomLeaves> leavesByRoom = new HashMap<>();
 
-    /** {@code roomLength} is the length of the log at the request. */
-    private record Leave(int roomLength, @Nullable String reason) {}
-
     private static final class RoomLeaves {
-        final Map<String, Leave> leavesByUser = new HashMap<>();
+        final Set<String> userIds = new HashSet<>();
+
         /** One entry for each join that waits. */
         final List<String> joiningUserIds = new ArrayList<>();
 
@@ -59,28 +68,22 @@ final class DeferredLeaves {
         this.rooms = rooms;
         this.memberships = memberships;
         table = new JsonTable(context.store(), Table.DEFERRED_LEAVES);
-        table.list().stream()
-                .filter(json -> !json.has(CANCELED))
-                .forEach(json -> getLeaves(RoomId.parse(json.get("room_id").stringValue()))
-                        .put(
-                                json.get("user_id").stringValue(),
-                                new Leave(
-                                        json.get("room_length").intValue(),
-                                        json.get("reason").stringValue(null))));
+        table.list()
+                .forEach(row -> loadLeave(
+                        row.get("user_id").stringValue(), row.get("room_id").stringValue()));
+        table.addReturnListener(context.gateway().getReplicatedStore(), key -> loadLeave(key[0], key[1]));
         var _ = context.eventLoop().scheduleWithFixedDelay(this::checkRooms, 0, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Cancels in the store of a stopped server, {@code target}, the leaves that are canceled in {@code source}. */
-    static void copyCancellations(KeyValueStore source, KeyValueStore target) {
-        JsonTable targetTable = new JsonTable(target, Table.DEFERRED_LEAVES);
-        new JsonTable(source, Table.DEFERRED_LEAVES).forEach(json -> {
-            if (json.has(CANCELED)) {
-                targetTable.put(
-                        json,
-                        json.get("user_id").stringValue(),
-                        json.get("room_id").stringValue());
-            }
-        });
+    private void loadLeave(String userId, String roomId) {
+        ObjectNode row = table.find(userId, roomId);
+        RoomLeaves leaves = getLeaves(RoomId.parse(roomId));
+        leaves.checkedFrontier = StateGraph.EMPTY_FRONTIER;
+        if (row == null || row.has(CANCELED)) {
+            leaves.userIds.remove(userId);
+        } else {
+            leaves.userIds.add(userId);
+        }
     }
 
     /** Records the leave unless the user's member event is the user's own. A null {@code reason} keeps an earlier one. */
@@ -90,26 +93,44 @@ final class DeferredLeaves {
             return;
         }
         JsonFields.requireMaxBytes("reason", Objects.requireNonNullElse(reason, ""), MAX_REASON_BYTES);
-        Leave earlier = getLeaves(room.getId()).get(userId);
-        Leave leave = new Leave(room.getLength(), reason == null && earlier != null ? earlier.reason : reason);
-        getLeaves(room.getId()).put(userId, leave);
-        table.put(
-                createRow(room.getId(), userId)
-                        .put("room_length", leave.roomLength)
-                        .put("reason", leave.reason),
+        ObjectNode earlier = table.find(userId, room.getId().toString());
+        storeLeave(
+                room,
                 userId,
-                room.getId().toString());
+                room.getLength(),
+                reason == null && earlier != null ? earlier.path("reason").stringValue(null) : reason);
     }
 
-    private static ObjectNode createRow(RoomId roomId, String userId) {
-        return JsonFields.createObject().put("user_id", userId).put("room_id", roomId.toString());
+    /** The leave ends the joins and invites that began before {@code endPosition}. Their IDs are valid in any copy of the room. */
+    private ObjectNode storeLeave(Room room, String userId, int endPosition, @Nullable String reason) {
+        ObjectNode row = JsonFields.createObject()
+                .put("user_id", userId)
+                .put("room_id", room.getId().toString())
+                .put("reason", reason);
+        ArrayNode startIds = row.putArray(START_IDS);
+        room.getStateGraph().listEventsOfKey(EventTypes.MEMBER, userId).stream()
+                .filter(event -> event.getPosition() < endPosition && Memberships.isPresent(event.getMembership()))
+                .sorted(Comparator.comparingInt(StateEvent::getPosition).reversed())
+                .filter(event -> !continuesJoin(event))
+                .limit(MAX_START_COUNT)
+                .forEach(event -> startIds.add(event.getId().toString()));
+        table.put(row, userId, room.getId().toString());
+        getLeaves(room.getId()).userIds.add(userId);
+        return row;
+    }
+
+    private static boolean continuesJoin(StateEvent event) {
+        StateEvent replaced = event.getReplacedEvent();
+        return event.getMembership() == Membership.JOIN
+                && replaced != null
+                && replaced.getMembership() == Membership.JOIN;
     }
 
     /** Cancels the stored leave of a user whose later join is confirmed, whether or not that join wrote an event. */
     void cancelLeave(RoomId roomId, String userId) {
         RoomLeaves leaves = leavesByRoom.get(roomId);
-        if (leaves != null && leaves.leavesByUser.remove(userId) != null) {
-            table.put(createRow(roomId, userId).put(CANCELED, true), userId, roomId.toString());
+        if (leaves != null && leaves.userIds.remove(userId)) {
+            table.delete(userId, roomId.toString());
         }
     }
 
@@ -126,12 +147,12 @@ final class DeferredLeaves {
         });
     }
 
-    private Map<String, Leave> getLeaves(RoomId roomId) {
-        return leavesByRoom.computeIfAbsent(roomId, _ -> new RoomLeaves()).leavesByUser;
+    private RoomLeaves getLeaves(RoomId roomId) {
+        return leavesByRoom.computeIfAbsent(roomId, _ -> new RoomLeaves());
     }
 
     private void checkRooms() {
-        leavesByRoom.values().removeIf(leaves -> leaves.leavesByUser.isEmpty());
+        leavesByRoom.values().removeIf(leaves -> leaves.userIds.isEmpty() && leaves.joiningUserIds.isEmpty());
         if (!context.commitGate().isStorageAvailable()) {
             return;
         }
@@ -152,8 +173,13 @@ final class DeferredLeaves {
     }
 
     private void checkRoom(Room room, RoomLeaves leaves) {
-        for (String userId : List.copyOf(leaves.leavesByUser.keySet())) {
-            Leave leave = Objects.requireNonNull(leaves.leavesByUser.get(userId));
+        for (String userId : List.copyOf(leaves.userIds)) {
+            ObjectNode row =
+                    Objects.requireNonNull(table.find(userId, room.getId().toString()));
+            String reason = row.path("reason").stringValue(null);
+            if (row.has(ROOM_LENGTH)) {
+                row = storeLeave(room, userId, row.get(ROOM_LENGTH).intValue(), reason);
+            }
             StateEvent member = room.getCurrentState().get(EventTypes.MEMBER, userId);
             if (member == null
                     || !Memberships.isPresent(member.getMembership())
@@ -163,12 +189,14 @@ final class DeferredLeaves {
             boolean isJoin = member.getMembership() == Membership.JOIN;
             // A change of the profile continues a join.
             StateEvent start = isJoin ? org.dunmore.weft.core.view.Memberships.findFirstJoin(member) : member;
-            boolean isRestored = start.getPosition() < leave.roomLength;
+            boolean isRestored = row.get(START_IDS)
+                    .valueStream()
+                    .anyMatch(id -> id.stringValue().equals(start.getId().toString()));
             if (isRestored) {
-                memberships.changeMembership(room, userId, userId, Membership.LEAVE, leave.reason);
+                memberships.changeMembership(room, userId, userId, Membership.LEAVE, reason);
             }
             if (isRestored || isJoin) {
-                leaves.leavesByUser.remove(userId);
+                leaves.userIds.remove(userId);
                 table.delete(userId, room.getId().toString());
             }
         }

@@ -12,7 +12,6 @@ import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.graph.UnauthorizedException;
-import org.dunmore.weft.core.store.KeyValueStore;
 import org.dunmore.weft.core.view.Declines;
 import org.dunmore.weft.federation.RemoteFailureException;
 import org.dunmore.weft.federation.RoomGateway;
@@ -60,11 +59,6 @@ public final class Memberships {
         deferredLeaves = new DeferredLeaves(context, rooms, this);
         context.gateway().setAccountPredicate(accounts::canBeInvited);
         new DeactivatedMembers(context, accounts, this).startSweeps();
-    }
-
-    /** See {@link DeferredLeaves#copyCancellations}. */
-    public static void copyLeaveCancellations(KeyValueStore source, KeyValueStore target) {
-        DeferredLeaves.copyCancellations(source, target);
     }
 
     /** Returns whether the invite that the local state of {@code room} still has was declined or withdrawn. */

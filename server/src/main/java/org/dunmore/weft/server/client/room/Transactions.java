@@ -3,6 +3,7 @@ package org.dunmore.weft.server.client.room;
 import java.util.function.Supplier;
 import org.dunmore.weft.core.codec.ByteReader;
 import org.dunmore.weft.core.codec.ByteWriter;
+import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.graph.StoredEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -23,9 +24,18 @@ public final class Transactions {
 
     private final RecoveryGate recovery;
 
+    /** Only a restore and a rebuild write them, while the server is stopped. */
+    private final boolean hasSalvagedRows;
+
     public Transactions(ServerContext context) {
         store = context.store();
         recovery = context.gateway().getRecovery();
+        hasSalvagedRows = store.streamKeys(Table.SALVAGED_TRANSACTIONS.createKey())
+                .findAny()
+                .isPresent();
+        context.rooms()
+                .addDeletionListener(room ->
+                        store.streamKeys(startSalvagedKey(room).toByteArray()).forEach(store::delete));
     }
 
     /** Returns the transaction ID with which {@code deviceId} of its sender sent an event, or null. */
@@ -41,7 +51,23 @@ public final class Transactions {
     /** Returns the log position of the event that {@code transaction} created in {@code room}, or -1. */
     int findPosition(Room room, Transaction transaction) {
         byte[] value = store.get(createKey(room.getNumber(), transaction));
-        return value == null ? -1 : new ByteReader(value).readVarint();
+        if (value != null) {
+            return new ByteReader(value).readVarint();
+        }
+        byte[] eventId = !hasSalvagedRows
+                ? null
+                : store.get(startSalvagedKey(room)
+                        .writeVarint(transaction.session().deviceNumber())
+                        .writeString(transaction.endpoint())
+                        .writeString(transaction.id())
+                        .toByteArray());
+        return eventId == null ? -1 : room.findPosition(EventId.read(new ByteReader(eventId)));
+    }
+
+    private static ByteWriter startSalvagedKey(Room room) {
+        ByteWriter key = Table.SALVAGED_TRANSACTIONS.startKey();
+        room.getId().write(key);
+        return key;
     }
 
     /** Returns the event of {@code transaction} that came back after a data loss, or else the new one from {@code author}. */
@@ -69,6 +95,10 @@ public final class Transactions {
     @Nullable
     String findCreatedRoomId(Session session, String transactionId) {
         byte[] value = store.get(createCreationKey(session, transactionId));
+        if (value == null) {
+            // Data format 7 stored it as a send with room number 0. No send has this endpoint.
+            value = store.get(createKey(0, new Transaction(session, CREATION_ENDPOINT, transactionId)));
+        }
         return value == null ? null : new ByteReader(value).readTrustedString();
     }
 
@@ -90,9 +120,13 @@ public final class Transactions {
                         .toByteArray());
     }
 
-    /** The room number is unknown to a repeated request, so it is 0. No send has this endpoint. */
     private static byte[] createCreationKey(Session session, String transactionId) {
-        return createKey(0, new Transaction(session, CREATION_ENDPOINT, transactionId));
+        return Table.CREATED_ROOMS
+                .startKey()
+                .writeString(session.userId())
+                .writeVarint(session.deviceNumber())
+                .writeString(transactionId)
+                .toByteArray();
     }
 
     private static byte[] createKey(int roomNumber, Transaction transaction) {

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.Membership;
@@ -91,6 +93,21 @@ public final class Receipts {
         importer = new ReceiptImporter(context, this);
         importer.startImports();
         context.rooms().addDeletionListener(room -> deleteReceipts(room.getId()));
+        startSalvagedImports(context);
+    }
+
+    /** A sync reads no receipts while the stream has not advanced, so it cannot be what imports them. */
+    private void startSalvagedImports(ServerContext context) {
+        Set<RoomId> roomIds = SalvagedReceipts.listRoomIds(store);
+        Consumer<Room> roomImporter = room -> {
+            if (roomIds.contains(room.getId()) && getReceipts(room).salvaged.isEmpty()) {
+                roomIds.remove(room.getId());
+            }
+        };
+        context.feed().addBatchListener(roomImporter);
+        roomIds.stream()
+                .flatMap(roomId -> Stream.ofNullable(context.rooms().findRoom(roomId)))
+                .forEach(room -> context.eventLoop().execute(() -> roomImporter.accept(room)));
     }
 
     /** Receipts name positions, which another copy of the room does not share. */
@@ -269,7 +286,7 @@ public final class Receipts {
         }
     }
 
-    /** Returns false if the room still lacks the receipt's event or thread. */
+    /** Returns false if the room still lacks an event that the receipt names. */
     private boolean importReceipt(Room room, ObjectNode json) {
         if (!Identifiers.isUserOfServer(json.get("user_id").stringValue(), serverName)) {
             // In another log order it could cover too much. The other servers deliver the signed receipt again.
@@ -282,15 +299,22 @@ public final class Receipts {
         if (threadRoot == null || position < 0) {
             return false;
         }
-        storeReceipt(
-                room,
-                json.get("user_id").stringValue(),
-                slot,
-                threadRoot,
-                room.getEvent(position),
-                false,
-                json.get("ts").longValue());
-        return true;
+        ReadMarker salvaged = SalvagedReceipts.convertMarker(room, threadRoot, json);
+        if (salvaged != null) {
+            updateReceipt(
+                    room,
+                    json.get("user_id").stringValue(),
+                    slot,
+                    threadRoot,
+                    room.getEvent(position),
+                    // A later receipt may already be stored.
+                    old -> old.position() > salvaged.position()
+                                    || (old.position() == salvaged.position() && salvaged.orderLength() == 0)
+                            ? old
+                            : salvaged,
+                    json.get("ts").longValue());
+        }
+        return SalvagedReceipts.hasAllEvents(room, json);
     }
 
     /** Does nothing if {@code event} covers no more than the receipt in {@code slot}. */
@@ -302,6 +326,27 @@ public final class Receipts {
             StoredEvent event,
             boolean isArrivalOrder,
             long timestamp) {
+        updateReceipt(
+                room,
+                userId,
+                slot,
+                threadRoot,
+                event,
+                old -> isArrivalOrder
+                        ? old.advanceInLog(event.getPosition())
+                        : old.advanceTo(views.apply(room), event.getPosition()),
+                timestamp);
+    }
+
+    /** Does nothing if {@code update} returns a marker that equals its argument. */
+    private void updateReceipt(
+            Room room,
+            String userId,
+            Slot slot,
+            int threadRoot,
+            StoredEvent event,
+            UnaryOperator<ReadMarker> update,
+            long timestamp) {
         String roomId = room.getId().toString();
         RoomReceipts receipts = getReceipts(room);
         Receipt replaced = receipts.byUser.getOrDefault(userId, Map.of()).get(slot);
@@ -309,9 +354,7 @@ public final class Receipts {
             replaced = findArchivedReceipt(room, userId, slot);
         }
         ReadMarker oldMarker = replaced == null ? ReadMarker.createEmpty(threadRoot) : replaced.marker();
-        ReadMarker marker = isArrivalOrder
-                ? oldMarker.advanceInLog(event.getPosition())
-                : oldMarker.advanceTo(views.apply(room), event.getPosition());
+        ReadMarker marker = update.apply(oldMarker);
         if (!marker.equals(oldMarker)) {
             Receipt receipt = new Receipt(
                     userId, slot.type, slot.threadId, event.getId(), marker, timestamp, stream.incrementAndGet());
