@@ -195,9 +195,9 @@ public final class PendingRestrictions {
     /** In a version without registers, {@code state} lists no entries, and the last waiting event has them all. */
     private PowerLevels computeLevels(RoomState state) {
         List<LevelDelta.Entry> entries = new ArrayList<>(levelEntries.values());
-        state.listLevelEntries().stream()
+        state.listCurrentLevels().stream()
                 .filter(entry -> !levelEntries.containsKey(List.of(entry.section(), entry.name())))
-                .forEach(entry -> entries.add(new LevelDelta.Entry(entry.section(), entry.name(), entry.level())));
+                .forEach(entries::add);
         return LevelDelta.createLevels(state.getPowerLevels(), entries);
     }
 

@@ -7,10 +7,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.dunmore.weft.core.auth.LevelDelta;
 import org.dunmore.weft.core.auth.Levels;
 import org.dunmore.weft.core.auth.PowerLevels;
 import org.dunmore.weft.core.auth.StateKey;
+import org.dunmore.weft.core.collection.PersistentBitSet;
 import org.dunmore.weft.core.collection.PersistentIntArray;
 import org.dunmore.weft.core.event.EventBody;
 import org.dunmore.weft.core.event.EventTypes;
@@ -29,6 +31,9 @@ public final class RegisterLevels implements Levels {
     /** By subject. */
     final PersistentIntArray winners;
 
+    /** The subjects whose winner has a level. {@link #MAX_WEIGHT} bounds these, but not the removed entries. */
+    private final PersistentBitSet listedSubjects;
+
     private final RegisterGraph graph;
     private final Operations operations;
     private final long weight;
@@ -40,10 +45,12 @@ public final class RegisterLevels implements Levels {
     }
 
     RegisterLevels(RegisterGraph graph) {
-        this(graph, new PersistentIntArray(), 0);
+        this(graph, new PersistentIntArray(), PersistentBitSet.EMPTY, 0);
     }
 
-    private RegisterLevels(RegisterGraph graph, PersistentIntArray winners, long weight) {
+    private RegisterLevels(
+            RegisterGraph graph, PersistentIntArray winners, PersistentBitSet listedSubjects, long weight) {
+        this.listedSubjects = listedSubjects;
         this.graph = graph;
         this.winners = winners;
         this.weight = weight;
@@ -53,17 +60,21 @@ public final class RegisterLevels implements Levels {
     /** Returns this instance if {@code newWinners} equal its own. */
     RegisterLevels replaceWinners(PersistentIntArray newWinners) {
         IntArrayList weightChanges = new IntArrayList(0);
-        newWinners.visitDifferences(
-                winners,
-                (subject, oldWinner, newWinner) -> weightChanges.add(getWeightChange(
-                        graph.subjects.getName(subject),
-                        operations.hasLevel(newWinner),
-                        operations.hasLevel(oldWinner))));
+        PersistentBitSet.Editor newSubjects = listedSubjects.edit();
+        newWinners.visitDifferences(winners, (subject, oldWinner, newWinner) -> {
+            boolean isListed = operations.hasLevel(newWinner);
+            boolean wasListed = operations.hasLevel(oldWinner);
+            weightChanges.add(getWeightChange(graph.subjects.getName(subject), isListed, wasListed));
+            if (isListed != wasListed) {
+                newSubjects.flip(subject);
+            }
+        });
         return weightChanges.isEmpty()
                 ? this
                 : new RegisterLevels(
                         graph,
                         newWinners,
+                        newSubjects.build(),
                         weight + weightChanges.intStream().asLongStream().sum());
     }
 
@@ -71,11 +82,30 @@ public final class RegisterLevels implements Levels {
         return equals(other) || replaceWinners(other.winners).equals(this);
     }
 
+    /** Also visits each entry that was ever removed. */
     public void visitEntries(EntryVisitor visitor) {
-        winners.visitDifferences(new PersistentIntArray(), (subject, _, winner) -> {
-            graph.steps.addSteps(16);
-            visitor.visitEntry(createEntry(subject, winner), operations.getEvent(winner));
+        winners.visitDifferences(new PersistentIntArray(), (subject, _, _) -> visitEntry(subject, visitor));
+    }
+
+    /** Visits the entries that have a level. */
+    public void visitListedEntries(EntryVisitor visitor) {
+        listedSubjects.toList().forEach((int subject) -> visitEntry(subject, visitor));
+    }
+
+    /** Visits the winning event of each entry, removed or not, that has another winner or none in {@code other}. It reads no name. */
+    public void visitWinners(@Nullable RegisterLevels other, IntConsumer visitor) {
+        winners.visitDifferences(other == null ? new PersistentIntArray() : other.winners, (_, _, winner) -> {
+            graph.steps.addSteps(1);
+            if (winner != NONE) {
+                visitor.accept(operations.getEvent(winner));
+            }
         });
+    }
+
+    private void visitEntry(int subject, EntryVisitor visitor) {
+        graph.steps.addSteps(16);
+        int winner = winners.get(subject);
+        visitor.visitEntry(createEntry(subject, winner), operations.getEvent(winner));
     }
 
     /** Visits each entry that {@code event} changed to another level than it has here, with the event's level and the winner here, or -1. */
@@ -105,7 +135,7 @@ public final class RegisterLevels implements Levels {
         PowerLevels levels = graph.levelTables.get(this);
         if (levels == null) {
             List<LevelDelta.Entry> entries = new ArrayList<>();
-            visitEntries((entry, _) -> entries.add(entry));
+            visitListedEntries((entry, _) -> entries.add(entry));
             levels = LevelDelta.createLevels(graph.getRootLevels(), entries);
         }
         graph.levelTables.putLast(this, levels);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -91,7 +92,29 @@ public final class RoomState {
         return event == null ? PowerLevels.NONE : event.change.powerLevels();
     }
 
-    /** Returns the winner of each entry of the power levels. The result is empty in versions without registers. */
+    /** Returns the entries of the power levels that have a level. The result is empty in versions without registers. */
+    public List<LevelDelta.Entry> listCurrentLevels() {
+        List<LevelDelta.Entry> entries = new ArrayList<>();
+        if (resolution != null) {
+            resolution.getLevels().visitListedEntries((entry, _) -> entries.add(entry));
+        }
+        return entries;
+    }
+
+    /** Returns the events that win an entry of the power levels here, and not in {@code other}, which may be {@link #EMPTY}. */
+    public List<StateEvent> listLevelWinners(RoomState other) {
+        BitSet indexes = new BitSet();
+        if (resolution != null) {
+            resolution
+                    .getLevels()
+                    .visitWinners(other.resolution == null ? null : other.resolution.getLevels(), indexes::set);
+        }
+        return indexes.stream()
+                .mapToObj(index -> requireNonNull(findEvent(index)))
+                .toList();
+    }
+
+    /** Returns the winner of each entry that the power levels ever had. The result is empty in versions without registers. */
     public List<LevelEntry> listLevelEntries() {
         List<LevelEntry> entries = new ArrayList<>();
         if (resolution != null) {
@@ -225,7 +248,7 @@ public final class RoomState {
     public byte[] computeDigest() {
         PersistentBitSet.Editor covered = eventIndexes.edit();
         if (resolution != null) {
-            resolution.getLevels().visitEntries((_, winner) -> covered.add(winner));
+            resolution.getLevels().visitWinners(null, covered::add);
         }
         // A key is the first 32 bits of an ID and then the event's index, so that the sort holds no event or ID.
         long[] sortKeys = covered.build()

@@ -2,6 +2,11 @@ package org.dunmore.weft.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.dunmore.weft.core.auth.RoomVersion;
+import org.dunmore.weft.core.event.Event;
 import org.dunmore.weft.core.state.RegisterBenchmark.Workload;
 import org.dunmore.weft.core.store.Table;
 import org.junit.jupiter.api.Test;
@@ -18,6 +23,25 @@ class RegisterCostTest {
 
         assertThat((double) large.workCount).isLessThan(maxGrowth * small.workCount);
         assertThat(large.maxSliceWorkCount).isLessThan(10_000);
+    }
+
+    @Test
+    void readOfTheLevelsSkipsRemovedEntries() {
+        TestRoom room = TestRoom.createPublicRoom(RoomVersion.WEFT_2, Event.CURRENT_FORMAT);
+        for (int edit = 0; edit < 20; edit++) {
+            for (String level : List.of("1", "null")) {
+                room.setPowerLevels(IntStream.range(500 * edit, 500 * (edit + 1))
+                        .mapToObj(number -> "\"@u" + number + ":home\":" + level)
+                        .collect(Collectors.joining(",", "{\"users\":{", "}}")));
+            }
+        }
+        room.setPowerLevels("{\"users\":{\"@last:home\":7}}");
+        RoomState state = room.getState();
+        long workCount = room.graph.getWorkCount();
+
+        assertThat(state.getPowerLevels().getUserLevel("@last:home")).isEqualTo(7);
+
+        assertThat(room.graph.getWorkCount() - workCount).isLessThan(100);
     }
 
     @Test

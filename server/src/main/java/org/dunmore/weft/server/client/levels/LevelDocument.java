@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.auth.RoomVersion;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.LevelEntry;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.view.Contents;
@@ -85,11 +84,8 @@ public record LevelDocument(Map<Entry, Long> levels) {
     public static ObjectNode expandContent(ObjectNode content, RoomState state) {
         removeEntries(content).putObject(USERS);
         content.putObject(EVENTS);
-        for (LevelEntry entry : state.listLevelEntries()) {
-            if (entry.level() != null) {
-                openSection(content, entry.section()).put(entry.name(), entry.level());
-            }
-        }
+        state.listCurrentLevels()
+                .forEach(entry -> openSection(content, entry.section()).put(entry.name(), entry.level()));
         return content;
     }
 

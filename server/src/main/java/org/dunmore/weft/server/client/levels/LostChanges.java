@@ -47,9 +47,7 @@ public final class LostChanges {
         state.listNewlyCanceled(older).forEach(collector);
         if (older.size() > 0) {
             state.forEachDifference(older, (oldEvent, _) -> collector.accept(oldEvent));
-            if (!state.hasSameLevels(older)) {
-                older.listLevelEntries().forEach(entry -> collector.accept(entry.winner()));
-            }
+            older.listLevelWinners(state).forEach(collector);
         }
         StateGraph graph = room.getStateGraph();
         IntStream.range(olderEventCount, graph.getCommittedEventCount())

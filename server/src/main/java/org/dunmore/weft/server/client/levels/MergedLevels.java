@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.EventTypes;
 import org.dunmore.weft.core.graph.Room;
-import org.dunmore.weft.core.state.LevelEntry;
 import org.dunmore.weft.core.state.RoomState;
 import org.dunmore.weft.core.state.StateEvent;
 import org.dunmore.weft.core.store.KeyValueStore;
@@ -54,8 +53,7 @@ public final class MergedLevels {
     /** Returns the event for the levels of {@code state}, and stores it for {@link #findEvent}. {@code idFunction} hashes its seed. */
     public MergedEvent createEvent(
             Room room, RoomState state, StateEvent lastEvent, Function<String, EventId> idFunction) {
-        String seed = Stream.concat(
-                        Stream.of(lastEvent), state.listLevelEntries().stream().map(LevelEntry::winner))
+        String seed = Stream.concat(Stream.of(lastEvent), state.listLevelWinners(RoomState.EMPTY).stream())
                 .map(StateEvent::getId)
                 .distinct()
                 .sorted()
