@@ -125,7 +125,7 @@ final class NeighborSelector {
         int length = replica.getRoom().getLength();
         lengthWithParent = parent == null ? Math.min(lengthWithParent, length) : length;
         for (Peer neighbor : parent == null ? List.<Peer>of() : neighbors) {
-            if (topology.isAtRemoteCamp(neighbor) && peers.isHealing()) {
+            if (topology.isAtRemoteCamp(neighbor) && peers.yieldsToHeal()) {
                 // Its uplink has no room for a handshake now.
                 break;
             }

@@ -173,7 +173,7 @@ final class ParentSelector {
         Peer edgePeer = parent != null
                 ? parent
                 : selector.getNeighbors().stream().findFirst().orElse(null);
-        if (edgePeer != null && topology.crossesCampUplink(edgePeer) && peers.isHealing()) {
+        if (edgePeer != null && topology.crossesCampUplink(edgePeer) && peers.yieldsToHeal()) {
             // A heal fills that uplink, and any other parent is behind the same queue.
             return false;
         }
@@ -250,7 +250,7 @@ final class ParentSelector {
 
     private boolean isIdle(Peer current, long now) {
         return !requireNonNull(current.getConnection()).isChunking()
-                && !(topology.crossesCampUplink(current) && peers.isHealing())
+                && !(topology.crossesCampUplink(current) && peers.yieldsToHeal())
                 && !replica.isReceiving()
                 && !replica.isGapReported()
                 && now - Math.max(parentSinceMillis, replica.getLastBulkMillis()) > SETTLE_MILLIS;

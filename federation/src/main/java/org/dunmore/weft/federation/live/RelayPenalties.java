@@ -32,7 +32,7 @@ final class RelayPenalties {
     /** Also demotes {@code parent} in the other rooms, except in a heal, when honest relays are late too. */
     void demoteInAllRooms(Peer parent, long now) {
         demoteInRoom(parent, now);
-        if (!peers.isHealing()) {
+        if (!peers.yieldsToHeal()) {
             replica.shareDemotion(parent, requireNonNull(roomDemotions.get(parent)));
         }
     }

@@ -166,9 +166,9 @@ public final class TreeDissemination implements Dissemination {
                                 && preference.compare(other.getPeer(), child) < 0
                                 && !ParentSearch.isLate(other.getPeer())
                                 // Its request may have been in flight at a cut. In a heal, its answer waits in a queue.
-                                && (peers.isHealing()
+                                && (peers.yieldsToHeal()
                                         || !other.getSubscription().isUnanswered()))
-                && (!peers.isHealing()
+                && (!peers.yieldsToHeal()
                         || getSiteRank() == 0
                         || topology.getRankInSite(child) == 0
                         || !topology.isLargeRoom());

@@ -130,7 +130,7 @@ final class RecordPuller {
         if (source.isComparing()
                 && (!context.isStorageAvailable()
                         || (connection.getPeer().isShared()
-                                && context.peerManager().isHealing()))) {
+                                && context.peerManager().yieldsToHeal()))) {
             alarm.wakeAfter(BUSY_POLL_MILLIS);
             return false;
         }

@@ -123,7 +123,7 @@ final class DirectoryLinks {
             target = findCandidate(now, filter);
             targetSinceMillis = now;
         }
-        if (target != null && !(target.isOverWan() && uplink.isHealing(now))) {
+        if (target != null && !(target.isOverWan() && uplink.isEarlyInHeal(now))) {
             planner.requestConnection(target, DialPriority.LAZY);
             alarm.wakeAfter(POLL_MILLIS);
         }

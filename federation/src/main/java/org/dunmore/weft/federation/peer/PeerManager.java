@@ -269,6 +269,11 @@ public final class PeerManager {
         return uplink.isHealing(scheduler.getNow());
     }
 
+    /** Returns whether other work should wait: in the first part of a heal, and after that only while it fills a link. */
+    public boolean yieldsToHeal() {
+        return uplink.isEarlyInHeal(scheduler.getNow()) || (isHealing() && hasFullLink());
+    }
+
     /** Returns whether gaps have lately filled the link of any direct connection over a WAN. */
     public boolean hasFullLink() {
         return connections.values().stream()
@@ -417,7 +422,7 @@ public final class PeerManager {
                 && context.settings().site().isEmpty()) {
             connections.values().forEach(this::sendHello);
         }
-        if (!isHealing() && sites.isAtHub(directory.getPeers())) {
+        if (!yieldsToHeal() && sites.isAtHub(directory.getPeers())) {
             directory.markAsHub();
         }
         if (connections.isEmpty()) {
@@ -429,7 +434,7 @@ public final class PeerManager {
         if (!directoryLinks.renewLinks() || !context.settings().metered()) {
             heartbeats.sendHeartbeat();
         }
-        if (scheduler.getNow() - listener.getLastAppendMillis() < Heartbeats.INTERVAL_MILLIS && !isHealing()) {
+        if (scheduler.getNow() - listener.getLastAppendMillis() < Heartbeats.INTERVAL_MILLIS && !yieldsToHeal()) {
             heartbeats.checkRoute();
         }
         for (Connection connection : connections.values()) {
@@ -473,7 +478,7 @@ public final class PeerManager {
 
         @Override
         public void handleOverdueChanged(Connection connection) {
-            if (connection.isOverdue() && !connection.getPeer().isOverWan() && !isHealing()) {
+            if (connection.isOverdue() && !connection.getPeer().isOverWan() && !yieldsToHeal()) {
                 heartbeats.handleOverdueLanPeer();
             }
             if (connection.isLate()) {

@@ -12,6 +12,11 @@ final class UplinkMonitor {
     /** Recoveries, or signs of saturation, that are at most this far apart belong to one episode. */
     private static final long RECONNECTION_MILLIS = 20_000;
 
+    /** Heals that are at most this far apart share one period in which other work yields, as those of a flapping link do. */
+    private static final long YIELD_PAUSE_MILLIS = 60_000;
+
+    private static final long MAX_GAP_YIELD_MILLIS = 600_000;
+
     private static final long MAX_BULK_PAUSE_MILLIS = 12_000;
     private static final long MIN_RATE_WINDOW_MILLIS = 4000;
     /** One transfer queues about a round trip each way. A longer delay than that and this comes from many flows. */
@@ -44,6 +49,8 @@ final class UplinkMonitor {
     private long lastRecoveryMillis = Scheduler.DISTANT_PAST;
     private long firstSaturatedMillis = Scheduler.DISTANT_PAST;
     private long lastSaturatedMillis = Scheduler.DISTANT_PAST;
+    private long yieldStartMillis;
+    private long lastHealingMillis = Scheduler.DISTANT_PAST;
     private long sampledMillis = Scheduler.DISTANT_PAST;
     private long maxCongestionMillis;
     private long gapStartMillis;
@@ -96,6 +103,18 @@ final class UplinkMonitor {
     /** Returns whether rooms are reconnecting or a gap is arriving. */
     boolean isHealing(long now) {
         return isReconnecting(now) || isReceivingGap(now);
+    }
+
+    /** Returns whether other work should wait for a heal. Among many servers {@link #isHealing} can be true for good, and this cannot. */
+    boolean isEarlyInHeal(long now) {
+        if (!isHealing(now)) {
+            return false;
+        }
+        if (now - lastHealingMillis > YIELD_PAUSE_MILLIS) {
+            yieldStartMillis = now;
+        }
+        lastHealingMillis = now;
+        return now - yieldStartMillis <= (isReceivingGap(now) ? MAX_GAP_YIELD_MILLIS : RECONNECTION_MILLIS);
     }
 
     boolean isReconnecting(long now) {

@@ -60,7 +60,7 @@ final class InboundStreams {
         shared.streams.removeStream(stream);
         byte[] prefix = stream.close();
         if (prefix != null) {
-            shared.partialPacks.put(local.room().getNumber(), 0, prefix);
+            shared.partialPacks.putPrefix(local.room().getId(), stream.link.getPeer(), prefix);
         }
     }
 
@@ -83,8 +83,8 @@ final class InboundStreams {
         return peer.isShared() ? sites.getOwnSiteSize() : 1;
     }
 
-    byte @Nullable [] takePartialPack() {
-        return shared.partialPacks.remove(local.room().getNumber(), 0);
+    byte @Nullable [] takePartialPack(Peer source) {
+        return shared.partialPacks.takePrefix(local.room().getId(), source);
     }
 
     /** Returns a copy, so that the caller may close streams while it iterates. */

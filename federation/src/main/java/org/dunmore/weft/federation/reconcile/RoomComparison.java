@@ -74,7 +74,7 @@ public final class RoomComparison {
             computeDigests(now);
         }
         for (Comparison comparison : comparisons.values()) {
-            if (comparison.connection.getPeer().isOverWan() && peers.isHealing()) {
+            if (comparison.connection.getPeer().isOverWan() && peers.yieldsToHeal()) {
                 // Rooms differ during a heal, and its link has no bytes to spare.
                 Arrays.fill(comparison.equalMillis, now);
             } else {

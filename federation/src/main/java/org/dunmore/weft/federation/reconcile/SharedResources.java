@@ -10,16 +10,13 @@ import org.dunmore.weft.federation.runtime.Scheduler;
 
 /** The caches, budgets and stream table that the rooms of one server share. */
 final class SharedResources {
-    /** The limit on the parts of packs that all rooms together keep for resumption. It exceeds the largest pack. */
-    private static final int PARTIAL_PACK_CACHE_BYTES = 7 << 20;
-
     private static final int PACK_CACHE_BYTES = 2 << 20;
 
     final StreamTable streams;
     final UnprovenErasures unprovenErasures;
     final PackCompactor packCompactor = new PackCompactor();
     final SizedCache<EncodedPack> packCache = new SizedCache<>(PACK_CACHE_BYTES, EncodedPack::getRetainedBytes);
-    final SizedCache<byte[]> partialPacks = new SizedCache<>(PARTIAL_PACK_CACHE_BYTES, prefix -> prefix.length);
+    final PartialPacks partialPacks = new PartialPacks();
 
     final Map<Peer, Demotion> latestDemotions = new HashMap<>();
 

@@ -52,7 +52,7 @@ final class RelayFallback {
                 .filter(peer -> needsRelay(peer, now))
                 .toList();
         // During a heal the direct path may be about to return, and the links are full.
-        if (!targets.isEmpty() && !peers.isHealing() && !peers.hasFullLink()) {
+        if (!targets.isEmpty() && !peers.yieldsToHeal() && !peers.hasFullLink()) {
             List<RelayLink> relays = connectToRelays();
             targets.forEach(target -> searchRoute(target, relays, now));
         }

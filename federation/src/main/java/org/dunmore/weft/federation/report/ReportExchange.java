@@ -113,7 +113,7 @@ public final class ReportExchange {
     }
 
     private void runStep() {
-        boolean isHealing = peers.isHealing();
+        boolean isHealing = peers.yieldsToHeal();
         if (parentsOutdated) {
             parentsOutdated = false;
             updateParents();

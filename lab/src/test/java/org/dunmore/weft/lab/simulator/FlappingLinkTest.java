@@ -1,0 +1,95 @@
+package org.dunmore.weft.lab.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.dunmore.weft.core.event.EventId;
+import org.dunmore.weft.core.event.RoomId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links that fail and return throughout. Times are simulated. */
+class FlappingLinkTest {
+    /** At 128 kbit/s, one pack of these messages takes over 30 s. */
+    private static final int MESSAGE_COUNT = 14;
+
+    private static final int MESSAGE_BYTES = 60_000;
+    private static final int MAX_CONTACT_COUNT = 7;
+
+    @ParameterizedTest
+    @ValueSource(ints = {8000, 14_000})
+    void blockedPairGetsARelayWhileAnUnrelatedLinkFlaps(int uptimeMillis) {
+        Simulation simulation = new Simulation(1, 4);
+        Fixture fixture = Fixture.createFixture(simulation, 2);
+        SimulatedNetwork network = fixture.getNetwork();
+        List<SimulatedServer> flapping = simulation.selectServers(3);
+        List<SimulatedServer> others = simulation.selectServers(0, 1, 2);
+        simulation.createRoom(simulation.selectServers(0, 3));
+        simulation.createRoom(simulation.selectServers(1, 3));
+        simulation.repeatAction(7000 + uptimeMillis, () -> {
+            network.cutGroups(flapping, others);
+            simulation.scheduleAction(7000, () -> network.healNetwork(flapping, others));
+        });
+        simulation.runFor(60_000);
+
+        network.cutGroups(simulation.selectServers(0), simulation.selectServers(1));
+
+        assertThat(fixture.awaitEvent(1, fixture.sendMessage(0))).isLessThan(Simulation.CONVERGENCE_MILLIS);
+    }
+
+    @Test
+    void packSurvivesTheReconnectionsOfANeighbor() {
+        TreeFixture fixture =
+                new TreeFixture("abca").addLink("ab", 128_000, 200).addLink("bc", 128_000, 40);
+        Simulation simulation = fixture.startServers().simulation;
+        RoomId roomId = fixture.createRankedRoom(1, 0, 2, 3);
+        fixture.cutSites("a", "bc");
+        // Server 0 receives the messages as one pack, and passes them on as that.
+        simulation.getServer(0).kill();
+        EventId eventId =
+                simulation.awaitResult(simulation.getUser(3).sendMessages(roomId, MESSAGE_COUNT, MESSAGE_BYTES));
+        simulation.getServer(0).start();
+        simulation.awaitConvergence(roomId, fixture.selectSites("a"));
+        simulation.getServer(3).kill();
+        simulation.runFor(20_000);
+
+        for (int index = 0;
+                index < MAX_CONTACT_COUNT && !simulation.getServer(1).hasEvent(roomId, eventId);
+                index++) {
+            fixture.network.healNetwork(fixture.selectSites("a"), fixture.selectSites("b"));
+            simulation.runFor(10_000);
+            fixture.cutSites("b", "ac");
+            simulation.runFor(40_000);
+            fixture.network.healNetwork(fixture.selectSites("b"), fixture.selectSites("c"));
+            simulation.runFor(10_000);
+        }
+
+        assertThat(simulation.getServer(1).hasEvent(roomId, eventId)).isTrue();
+    }
+
+    @Test
+    void firstPackOfAJoinSurvivesLongOutages() {
+        TreeFixture fixture = new TreeFixture("aab").addLink("ab", 128_000, 200);
+        Simulation simulation = fixture.startServers().simulation;
+        RoomId roomId = simulation.awaitResult(simulation.getUser(0).createRoom("public"));
+        simulation.awaitResult(simulation.getUser(0).sendMessages(roomId, MESSAGE_COUNT, MESSAGE_BYTES));
+        // Server 1 stores the history as one pack, and passes it on as that.
+        simulation.awaitResult(simulation.getUser(1).joinRoom(roomId, simulation.getServer(0)));
+        simulation.getServer(0).kill();
+
+        for (int index = 0;
+                index < MAX_CONTACT_COUNT && !simulation.getServer(2).isJoined(roomId);
+                index++) {
+            fixture.network.healNetwork();
+            CompletableFuture<EventId> join = simulation.getUser(2).joinRoom(roomId, simulation.getServer(1));
+            simulation.runFor(10_000);
+            fixture.cutSites("a", "b");
+            simulation.runFor(120_000);
+            assertThat(join).isDone();
+        }
+
+        assertThat(simulation.getServer(2).isJoined(roomId)).isTrue();
+    }
+}
