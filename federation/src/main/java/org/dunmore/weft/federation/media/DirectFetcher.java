@@ -3,12 +3,12 @@ package org.dunmore.weft.federation.media;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -34,7 +34,7 @@ final class DirectFetcher {
 
     private static final class Fetch {
         final String userId;
-        final Set<CompletableFuture<Boolean>> waiters = new LinkedHashSet<>();
+        final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
         final Backoff backoff = new Backoff(CHECK_INTERVAL_MILLIS, MAX_RETRY_MILLIS);
         long deadlineMillis;
         boolean isRunning;
@@ -77,8 +77,8 @@ final class DirectFetcher {
         CompletableFuture<Boolean> waiter = new CompletableFuture<>();
         fetch.waiters.add(waiter);
         context.node().scheduler().scheduleAction(context.getNow() + timeoutMillis, () -> {
-            fetch.waiters.remove(waiter);
             waiter.complete(false);
+            fetch.waiters.removeIf(CompletableFuture::isDone);
         });
         checkAlarm.wakeNow();
         return waiter;
