@@ -35,6 +35,7 @@ final class RecordStore {
     private static final int INDEX_ROW = 0;
     private static final int RECORD_ROW = 1;
     private static final int FRESHNESS_ROW = 2;
+    private static final List<MailboxGateway.Freshness> FRESHNESS_VALUES = List.of(MailboxGateway.Freshness.values());
     private static final int BUCKET_DEPTH = 2;
     private static final int BUCKET_SHIFT = IdRange.ID_BITS - BUCKET_DEPTH * IdRange.DIGIT_BITS;
 
@@ -108,14 +109,14 @@ final class RecordStore {
 
     MailboxGateway.Freshness getFreshness(String userId) {
         byte[] value = store.get(createKey(FRESHNESS_ROW, DeviceRecord.computeId(userId)));
-        return MailboxGateway.Freshness.values()[value == null ? 0 : value[0]];
+        return value == null ? MailboxGateway.Freshness.UNCONFIRMED : FRESHNESS_VALUES.get(value[0]);
     }
 
     void setFreshness(String userId, MailboxGateway.Freshness freshness) {
         if (getFreshness(userId) != freshness) {
-            store.put(createKey(FRESHNESS_ROW, DeviceRecord.computeId(userId)), new byte[] {
-                (byte) List.of(MailboxGateway.Freshness.values()).indexOf(freshness)
-            });
+            store.put(
+                    createKey(FRESHNESS_ROW, DeviceRecord.computeId(userId)),
+                    new byte[] {(byte) FRESHNESS_VALUES.indexOf(freshness)});
         }
     }
 

@@ -2,6 +2,7 @@ package org.dunmore.weft.server.client.account;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -53,8 +54,10 @@ public final class ServiceSessions {
         if (service == null) {
             return null;
         }
-        String userId =
-                Objects.requireNonNullElse(request.findQueryParameter("user_id"), service.getSenderId(serverName));
+        String userId = Objects.requireNonNullElse(
+                        request.findQueryParameter("user_id"), service.getSenderId(serverName))
+                // A registration stores the name in lower case.
+                .toLowerCase(Locale.ROOT);
         requireActiveUser(service, userId);
         long deviceNumber = ByteReader.getLong(Sha256.hash((userId + SEPARATOR + service.id()).getBytes(UTF_8)), 0);
         return new Session(
