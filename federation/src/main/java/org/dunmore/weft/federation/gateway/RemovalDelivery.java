@@ -44,6 +44,13 @@ public final class RemovalDelivery {
             return true;
         });
         context.rooms().addTypeListener(EventTypes.MEMBER, this::handleMemberEvent);
+        context.rooms().addDeletionListener(room -> {
+            RoomEntries entries = entriesByRoom.remove(room.getId());
+            if (entries != null) {
+                entries.newPositions.clear();
+                List.copyOf(entries.offersByPosition.keySet()).forEach(entries::removeEntry);
+            }
+        });
         context.rooms().addAppendListener(room -> {
             RoomEntries entries = entriesByRoom.get(room.getId());
             if (entries != null) {

@@ -64,7 +64,11 @@ final class InviteMigration {
 
     /** The table keeps its other rows, which are removals. */
     private void migrateOutboxRow(byte[] key) {
-        Room room = requireNonNull(context.rooms().findRoom(Table.getKeyPart(key, 0)));
+        Room room = context.rooms().findRoom(Table.getKeyPart(key, 0));
+        if (room == null) {
+            // The rows of a deleted room stay until their sweep.
+            return;
+        }
         StoredEvent event = room.getEvent(Table.getKeyPart(key, 1));
         if (!StrippedState.isInvite(event.getBody())) {
             return;

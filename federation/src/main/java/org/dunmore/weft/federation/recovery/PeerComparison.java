@@ -229,7 +229,10 @@ final class PeerComparison {
         awaitsPage = false;
         nextCursor = page.rooms().size() == RoomList.MAX_ROOMS ? page.nextCursor() : 0;
         listed |= nextCursor == 0;
-        page.rooms().forEach(entry -> compareRoom(connection, entry));
+        for (int index = 0; index < page.rooms().size(); index++) {
+            compareRoom(
+                    connection, page.rooms().get(index), page.departedIndexes().contains(index));
+        }
         return (long) LOOKUP_COST * page.rooms().size();
     }
 
@@ -303,13 +306,13 @@ final class PeerComparison {
         connection.sendMessage(new RoomListRequest(nextCursor));
     }
 
-    private void compareRoom(Connection connection, ListedRoom entry) {
+    private void compareRoom(Connection connection, ListedRoom entry, boolean hasPeerLeft) {
         RoomId roomId = entry.roomId();
         Room room = context.rooms().findRoom(roomId);
         if ((room == null ? RoomTombstone.readFrom(context.store(), roomId) != null : room.awaitsOwnEvents())
                 && !completeness.isIncomplete(roomId)) {
-            // This is no loss. If the peer takes this server for a member, a merge may have canceled its removal.
-            if (room != null || entry.ownEventId() != null) {
+            // This is no loss. If a member takes this server for one, a merge may have canceled its removal.
+            if (room != null || (entry.ownEventId() != null && !hasPeerLeft)) {
                 fetchMissingTip(connection, entry);
             }
             return;

@@ -48,6 +48,7 @@ final class RoomLister {
     long sendRoomList(Connection connection, RoomListRequest request, long knownForMillis) {
         String peerName = connection.getPeer().getName();
         List<ListedRoom> entries = new ArrayList<>();
+        List<Integer> departedIndexes = new ArrayList<>();
         List<Room> rooms = context.rooms().getRooms();
         long cost = rooms.size() / 20;
         int nextRoomNumber = 0;
@@ -65,6 +66,9 @@ final class RoomLister {
                 continue;
             }
             if (room.getServers().isJoined(peerName)) {
+                if (!room.getServers().isJoined(context.getServerName())) {
+                    departedIndexes.add(entries.size());
+                }
                 entries.add(new ListedRoom(room.getId(), branch.getHeadId(), getNewestTips(room, branch)));
             } else {
                 cost += REMOVAL_SEARCH_COST;
@@ -80,7 +84,7 @@ final class RoomLister {
             }
         }
         grantAllowance(connection, request.cursor(), nextRoomNumber, entries.size());
-        connection.sendMessage(new RoomList(entries, nextRoomNumber, knownForMillis));
+        connection.sendMessage(new RoomList(entries, nextRoomNumber, knownForMillis, departedIndexes));
         return cost + (long) entries.size() * ENTRY_COST;
     }
 

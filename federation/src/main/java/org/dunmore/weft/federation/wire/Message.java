@@ -292,8 +292,10 @@ public sealed interface Message {
      *
      * @param nextCursor 0 on the last page. Every other page is full.
      * @param knownForMillis how long the sender has known of the receiver; very large if since before its own start
+     * @param departedIndexes the entries of {@code rooms} that the sender has left, so that its copies may be outdated
      */
-    record RoomList(List<ListedRoom> rooms, int nextCursor, long knownForMillis) implements RecoveryMessage {
+    record RoomList(List<ListedRoom> rooms, int nextCursor, long knownForMillis, List<Integer> departedIndexes)
+            implements RecoveryMessage {
         public static final int MAX_ROOMS = 256;
     }
 

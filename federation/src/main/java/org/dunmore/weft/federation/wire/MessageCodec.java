@@ -108,7 +108,8 @@ public final class MessageCodec {
                 out.writeByte(14)
                         .writeList(m.rooms(), MessageCodec::writeListedRoom)
                         .writeVarint(m.nextCursor())
-                        .writeLong(m.knownForMillis());
+                        .writeLong(m.knownForMillis())
+                        .writeList(m.departedIndexes(), (index, w) -> w.writeVarint(index));
             case RoomProofRequest m -> m.roomId().write(out.writeByte(15));
             case Link m -> writeEnum(m.mode(), writeHeader(16, m, out));
             case Announce m ->
@@ -299,7 +300,10 @@ public final class MessageCodec {
                 new RoomList(
                         in.readList(RoomList.MAX_ROOMS, "room count", MessageCodec::readListedRoom),
                         in.readVarint(),
-                        in.readLong());
+                        in.readLong(),
+                        in.getRemaining() > 0
+                                ? in.readList(RoomList.MAX_ROOMS, "index count", ByteReader::readVarint)
+                                : List.of());
             case 15 -> new RoomProofRequest(RoomId.read(in));
 
             case 16 -> new Link(RoomId.read(in), readEnum(LinkMode.values(), in));

@@ -103,7 +103,10 @@ class MessageCodecTest {
             new RoomProof(room, bytes, bytes, new byte[64]),
             new RoomListRequest(3),
             new RoomList(
-                    List.of(new ListedRoom(room, id, List.of(id)), new ListedRoom(room, null, List.of())), 7, 1500),
+                    List.of(new ListedRoom(room, id, List.of(id)), new ListedRoom(room, null, List.of())),
+                    7,
+                    1500,
+                    List.of(0)),
             new RoomProofRequest(room),
             new TransactionTags(TagAction.RETURN, bytes),
             new Offer(room, id),

@@ -149,7 +149,7 @@ class HostileRecoveryTest {
                                 () -> new ListedRoom(new RoomId(drawId()), drawId(), List.of()))
                         .limit(RoomList.MAX_ROOMS)
                         .toList();
-                peer.sendMessage(new RoomList(rooms, request.cursor() + 1, Long.MAX_VALUE));
+                peer.sendMessage(new RoomList(rooms, request.cursor() + 1, Long.MAX_VALUE, List.of()));
             }
             return !(message instanceof RoomListRequest);
         }

@@ -11,10 +11,12 @@ import org.dunmore.weft.core.event.EventId;
 import org.dunmore.weft.core.event.RoomId;
 import org.dunmore.weft.core.graph.Room;
 import org.dunmore.weft.core.store.Table;
+import org.dunmore.weft.federation.wire.Message;
 import org.dunmore.weft.federation.wire.ReadReceipt.ReadRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The user of server 2 has forgotten the room, and that server deletes its copy. */
 class RoomTombstoneTest {
@@ -195,6 +197,62 @@ class RoomTombstoneTest {
         assertThat(server.getNode().getReplicatedStore().listKeys(Table.ROOM_CHUNKS.createKey()))
                 .noneMatch(key -> RoomId.read(new ByteReader(key, 1 + Integer.BYTES, key.length))
                         .equals(roomId));
+    }
+
+    @Test
+    void formerMemberReturnsNoOutdatedCopy() {
+        fixture.setMembership(0, 0, "leave");
+        fixture.awaitConvergence(0, 1, 2);
+        leaveAndDelete();
+
+        fixture.restartServer(2, _ -> {});
+        simulation.createRoom(simulation.getServers());
+        simulation.runFor(120_000);
+
+        assertThat(server.findRoom(fixture.roomId())).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void formerMemberOfAnEarlierReleaseReturnsNoOutdatedCopy() {
+        Fixture.rewriteMessages(
+                fixture.getServer(0),
+                message -> message instanceof Message.RoomList list
+                        ? new Message.RoomList(list.rooms(), list.nextCursor(), list.knownForMillis(), List.of())
+                        : message);
+        fixture.restartServer(0, _ -> {});
+
+        formerMemberReturnsNoOutdatedCopy();
+    }
+
+    @Test
+    void serverStartsBeforeTheSweepOfAnUndeliveredKick() {
+        deleteWithUndeliveredKick();
+
+        fixture.restartServer(2, _ -> {});
+
+        rejoinAndAssertOneChain();
+    }
+
+    @Test
+    void undeliveredKickOfTheDeletedCopyDoesNotAffectTheNewOne() {
+        deleteWithUndeliveredKick();
+        fixture.sendMessages(0, 1000);
+        rejoinAndAssertOneChain();
+
+        EventId inviteId = fixture.setMembership(2, 1, "invite");
+
+        fixture.awaitEvent(0, inviteId);
+        simulation.runFor(10_000);
+        assertOneChain();
+    }
+
+    private void deleteWithUndeliveredKick() {
+        fixture.awaitEvent(
+                2, simulation.awaitResult(fixture.getUser(0).setPowerLevels(fixture.roomId(), Map.of(user, 50))));
+        fixture.getServer(1).kill();
+        fixture.setMembership(2, 1, "leave");
+        leaveAndDelete();
     }
 
     private static Simulation createSimulation() {
